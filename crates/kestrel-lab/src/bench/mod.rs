@@ -84,6 +84,8 @@ pub struct Control {
     pub is_stopped: Arc<AtomicBool>,
     /// When set, no request is scheduled after this Unix time, and the run ends once the earlier ones have finished.
     pub end_ns: OnceLock<u64>,
+    /// The Unix time until which a planned outage excuses missing answers. The timeout runs from then.
+    pub(crate) outage_end_ns: AtomicU64,
     /// Timed requests so far.
     pub completed_count: AtomicU64,
     sent_count: AtomicU64,

@@ -310,7 +310,14 @@ impl<'a> Worker<'a> {
     }
 
     fn has_timed_out(&self) -> bool {
-        let idle_ns = self.control.clock.get_unix_ns() - self.last_progress_ns;
+        let idle_start_ns = self
+            .last_progress_ns
+            .max(self.control.outage_end_ns.load(Relaxed));
+        let idle_ns = self
+            .control
+            .clock
+            .get_unix_ns()
+            .saturating_sub(idle_start_ns);
         idle_ns as f64 > self.arguments.run.timeout * 1e9
     }
 

@@ -317,7 +317,8 @@ impl Injector<'_> {
                     .map_or(Ok(()), Service::kill_process)?;
                 self.damage_disks(victims, &["checkpoints", "log"])?;
                 let start = Instant::now();
-                self.create_operator().recover_from_salvage()?;
+                let load = self.load;
+                load.run_salvage(|| self.create_operator().recover_from_salvage())?;
                 self.coverage.salvage_durations.push(start.elapsed());
             }
             Fault::ReplaceMember => self.create_operator().replace_member(victims[0])?,

@@ -21,7 +21,7 @@ use crate::verify::{ClientLog, Verifier};
 pub(super) const CLIENT_COUNT: u32 = 16;
 /// How long a request may wait for its answer after the last one.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
-/// How much longer it may wait in a run with `data recover`, which needs all replicas stopped.
+/// How much longer it may wait during `data recover`, which needs all replicas stopped.
 const SALVAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -59,11 +59,6 @@ impl<'a> Load<'a> {
         let (clock, shard_count) = (Clock::default(), 1 + u32::from(arguments.relay));
         let relay = Address::new(&relay_address.ip().to_string(), relay_address.port())
             .expect("the address is valid");
-        let timeout = ANSWER_TIMEOUT
-            + arguments
-                .kestrel
-                .as_ref()
-                .map_or(Duration::ZERO, |_| SALVAGE_TIMEOUT);
         let create_bench = |(shard_index, name): (u32, &str)| {
             let bench = BenchArguments {
                 rate: Some(arguments.rate.into()),
@@ -75,7 +70,7 @@ impl<'a> Load<'a> {
                 history: Some(directory.join(format!("{name}.khist"))),
                 relays: Vec::from_iter((shard_index > 0).then(|| relay.clone())),
                 run: RunArguments {
-                    timeout: timeout.as_secs_f64(),
+                    timeout: ANSWER_TIMEOUT.as_secs_f64(),
                     threads: Some(arguments.rate.div_ceil(20_000 * shard_count)),
                     shard_index,
                     shard_count,
@@ -244,6 +239,20 @@ impl<'a> Load<'a> {
             rows.extend(fix_rows);
         }
         Ok(rows)
+    }
+
+    /// Calls `salvage`, which stops all replicas. Up to `SALVAGE_TIMEOUT` of it do not count toward `ANSWER_TIMEOUT`.
+    pub fn run_salvage(&self, salvage: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let set_outage_end = |time_ns| {
+            for (_, control) in &self.benches {
+                control.outage_end_ns.store(time_ns, Relaxed);
+            }
+        };
+        let deadline_ns = self.clock.get_unix_ns() + SALVAGE_TIMEOUT.as_nanos() as u64;
+        set_outage_end(deadline_ns);
+        let result = salvage();
+        set_outage_end(deadline_ns.min(self.clock.get_unix_ns()));
+        result
     }
 
     /// Waits until the traders' records equal the final order, writes them as a history, and returns the number of

@@ -31,15 +31,19 @@ fn list_segment_sizes(world: &World) -> Vec<usize> {
 fn log_stops_growing_without_a_checkpoint() {
     let segment_bytes = StorageOptions::create_small([0; 32]).segment_bytes_min as usize;
     let mut world = start_load_without_checkpoints(0);
-    for _ in 0..100 {
+    let mut log_sizes = Vec::<usize>::new();
+    for _ in 0..200 {
         world.run_for(Duration::from_millis(50)).unwrap();
         let sizes = list_segment_sizes(&world);
+        log_sizes.push(sizes.iter().sum());
         assert!(sizes.len() <= SEGMENT_COUNT_MAX, "{sizes:?}");
         assert!(
             sizes.iter().all(|size| *size < segment_bytes * 5 / 4),
             "{sizes:?}"
         );
     }
+    let (bytes_after_2_s, bytes_after_10_s) = (log_sizes[39], log_sizes[199]);
+    assert!(bytes_after_10_s < bytes_after_2_s * 5 / 4, "{log_sizes:?}");
     assert_eq!(world.get_count(Counter::CheckpointStable), 0);
 }
 
