@@ -19,6 +19,10 @@ use crate::relay::Relay;
 /// Frames and bytes that one replica link may deliver before the next link's turn.
 const FRAMES_PER_ROUND_MAX: usize = 1024;
 const BYTES_PER_ROUND_MAX: usize = 1 << 20;
+/// A liar's frames can cost more than their size, so a turn also ends after this long. The clock is read once per
+/// `FRAMES_PER_CLOCK_READ`.
+const TURN_DURATION_MAX: Duration = Duration::from_micros(500);
+const FRAMES_PER_CLOCK_READ: usize = 16;
 /// What one replica's incomplete replies may count as over all clients, from one to two times this. Past it, those of
 /// the clients with the most are dropped, and the clients retry.
 const HELD_BYTES_MAX: usize = 32 << 20;
@@ -91,7 +95,7 @@ impl Relay {
         now: Instant,
     ) -> Result<(), String> {
         let mut byte_count = 0;
-        for _ in 0..FRAMES_PER_ROUND_MAX {
+        for frame_count in 1..=FRAMES_PER_ROUND_MAX {
             let Some(link) = self.upstreams[replica.to_index()].dialer.get_link() else {
                 break;
             };
@@ -105,7 +109,9 @@ impl Relay {
 
             byte_count += frame.len();
             frame.clear();
-            if byte_count >= BYTES_PER_ROUND_MAX {
+            if byte_count >= BYTES_PER_ROUND_MAX
+                || (frame_count % FRAMES_PER_CLOCK_READ == 0 && now.elapsed() >= TURN_DURATION_MAX)
+            {
                 break;
             }
         }

@@ -115,15 +115,15 @@ impl<A: Copy> Replies<A> {
         body: &[u8],
         attachment: A,
     ) {
-        let mut index = self.find_index(&header, body);
-        if index.is_some_and(|index| self.groups[index].senders.contains(replica)) {
+        // A correct replica has one reply per batch. Further ones would each be compared with every later body.
+        let is_repeated =
+            |group: &ReplyGroup<A>| group.header == header && group.senders.contains(replica);
+        if self.groups.iter().any(is_repeated) {
             return;
         }
-        if self.evict_replies(replica, body.len()) {
-            index = self.find_index(&header, body);
-        }
+        self.evict_replies(replica, body.len());
 
-        let index = index.unwrap_or_else(|| {
+        let index = self.find_index(&header, body).unwrap_or_else(|| {
             self.groups.push(ReplyGroup {
                 header,
                 body: ReplyBody(Bytes::copy_from_slice(body)),
@@ -146,17 +146,15 @@ impl<A: Copy> Replies<A> {
         }
     }
 
-    /// Withdraws the oldest replies of `replica` until its budget admits one of `size` bytes. Returns whether it did.
-    fn evict_replies(&mut self, replica: ReplicaId, size: usize) -> bool {
-        let mut has_evicted = false;
+    /// Withdraws the oldest replies of `replica` until its budget admits one of `size` bytes.
+    fn evict_replies(&mut self, replica: ReplicaId, size: usize) {
         loop {
             let sender = &self.senders[replica.to_index()];
             let has_capacity = sender.reply_count < self.limits.reply_count_max
                 && sender.reply_bytes + size <= self.limits.reply_bytes_max;
             if has_capacity || !self.evict_oldest(replica) {
-                return has_evicted;
+                return;
             }
-            has_evicted = true;
         }
     }
 

@@ -215,6 +215,20 @@ fn flooding_replica_evicts_only_its_own_replies() {
 }
 
 #[test]
+fn replica_holds_one_reply_per_batch() {
+    let (harness, ordered) = start_one_request();
+    let limits = ReplyLimits {
+        reply_count_max: 1024,
+        reply_bytes_max: 1 << 20,
+    };
+    let mut replies = Replies::new(&harness.cluster, limits);
+    for body in 0..100 {
+        replies.add_reply(ReplicaId(6), ordered.create_reply().header, &[body], ());
+    }
+    assert_eq!(replies.get_reply_count(ReplicaId(6)), 1);
+}
+
+#[test]
 fn outcomes_are_delivered_in_session_order() {
     let (mut harness, first) = start_one_request();
     let envelopes = harness.send_requests(2);
