@@ -44,6 +44,8 @@ pub enum Impairment {
     HungDisk,
     #[error("its checkpoint or archive writes make no progress")]
     HungLedger,
+    #[error("it has stopped handling its peers' messages")]
+    HungNode,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

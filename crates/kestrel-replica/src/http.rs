@@ -3,14 +3,14 @@
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
-use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
+use kestrel_protocol::status::ReplicaState;
 use kestrel_stream::StreamService;
 use kestrel_transport::{Monitored, bind_socket, serve_monitoring};
-use parking_lot::Mutex;
 
 use crate::error::ServerError;
 use crate::metrics::Metrics;
 use crate::shutdown::Shutdown;
+use crate::status::PublishedStatus;
 
 pub fn bind(address: SocketAddr) -> Result<TcpListener, ServerError> {
     bind_socket(address).map_err(|cause| ServerError::Listen { address, cause })
@@ -18,7 +18,7 @@ pub fn bind(address: SocketAddr) -> Result<TcpListener, ServerError> {
 
 pub struct HttpThread {
     pub metrics: Arc<Metrics>,
-    pub status: Arc<Mutex<ReplicaStatus>>,
+    pub status: Arc<PublishedStatus>,
     pub streams: StreamService,
     pub peer_count: usize,
 }
@@ -32,6 +32,8 @@ impl HttpThread {
 
 impl Monitored for HttpThread {
     fn encode_metrics(&self) -> String {
+        // A hung node cannot record its own state.
+        self.metrics.record_status(&self.status.get_status());
         self.metrics.expected_peers.set(self.peer_count as i64);
         self.metrics
             .is_event_history_incomplete
@@ -41,7 +43,7 @@ impl Monitored for HttpThread {
 
     /// A replica is ready while it votes and hears a quorum. A view change does not count against it, since one happens at every rotation.
     fn check_readiness(&self) -> Result<(), String> {
-        let status = self.status.lock().clone();
+        let status = self.status.get_status();
         match status.state {
             ReplicaState::Active | ReplicaState::ChangingView => Ok(()),
             ReplicaState::Starting

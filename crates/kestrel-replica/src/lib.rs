@@ -39,6 +39,7 @@ mod progress_file;
 mod sampler;
 mod server;
 mod shutdown;
+mod status;
 mod threads;
 mod work_queue;
 

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant, SystemTime};
 use kestrel_config::ClusterDirectory;
 use kestrel_protocol::ids::{ReplicaId, Timestamp};
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
-use parking_lot::Mutex;
 
 use crate::shutdown::Shutdown;
+use crate::status::PublishedStatus;
 
 pub const FILE_NAME: &str = "progress";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -39,8 +39,8 @@ fn write_current_time(path: &Path) -> io::Result<()> {
 }
 
 /// Runs until the replica stops.
-pub fn record_progress(path: &Path, status: &Mutex<ReplicaStatus>, shutdown: &Shutdown) {
-    let mut previous_sequence = status.lock().final_sequence;
+pub fn record_progress(path: &Path, status: &PublishedStatus, shutdown: &Shutdown) {
+    let mut previous_sequence = status.get_status().final_sequence;
     let mut next_write_time = Instant::now();
     let mut has_warned = false;
     while !shutdown.is_requested() {
@@ -49,7 +49,7 @@ pub fn record_progress(path: &Path, status: &Mutex<ReplicaStatus>, shutdown: &Sh
             state,
             final_sequence,
             ..
-        } = *status.lock();
+        } = status.get_status();
         let has_advanced =
             std::mem::replace(&mut previous_sequence, final_sequence) < final_sequence;
         if has_advanced && state == ReplicaState::Active && Instant::now() >= next_write_time {

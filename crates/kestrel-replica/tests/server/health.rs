@@ -1,15 +1,15 @@
 //! What a replica reports about its own machine, and about signatures in the final history.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use kestrel_book::Side;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{SecretKey, SignatureCheck, Verifier};
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::status::{Impairment, ReplicaState};
-use kestrel_replica::MachineFaults;
+use kestrel_replica::{MachineFaults, MessageFilter, Traffic};
 
 use crate::client_links::RawClient;
 use crate::durability::SyncBarrier;
@@ -71,6 +71,39 @@ async fn status_readiness_and_metric_name_a_hung_disk() {
     });
     let closed_barrier = barrier.close();
     check_report(&fixture, Impairment::HungDisk, || drop(closed_barrier)).await;
+}
+
+/// Blocks its replica's node while the test holds the lock.
+struct BlockingFilter(Arc<Mutex<()>>);
+
+impl MessageFilter for BlockingFilter {
+    fn filter_traffic(&mut self, _: Instant, traffic: Traffic, output: &mut Vec<Traffic>) {
+        drop(self.0.lock());
+        output.push(traffic);
+    }
+}
+
+#[test]
+fn status_readiness_and_metric_name_a_hung_node() {
+    let lock = Arc::new(Mutex::new(()));
+    let fixture = Fixture::start(|options| {
+        if options.id == ReplicaId(IMPAIRED) {
+            options.filter = Some(Box::new(BlockingFilter(Arc::clone(&lock))));
+        }
+    });
+    let is_ready = || send_http_request(&fixture, IMPAIRED, "/ready").contains("200 OK");
+    wait_until("the replica is ready", is_ready);
+
+    let guard = lock.lock();
+    wait_until("the replica is impaired", || {
+        fixture.get_server(IMPAIRED).get_status().state == ReplicaState::Impaired
+    });
+    assert!(!is_ready());
+    let metrics = send_http_request(&fixture, IMPAIRED, "/metrics");
+    assert!(metrics.contains("kestrel_impairment{cause=\"hung_node\"} 1"));
+
+    drop(guard);
+    wait_until("the replica is ready again", is_ready);
 }
 
 /// Makes its replica order an invalid signature when it is the primary.
