@@ -122,9 +122,7 @@ impl<S: StateMachine> Engine<S> {
         let throttled = executor.throttled_indexes.iter();
         let throttled = throttled.map(|index| &batch.envelopes[*index]);
         let mut execution = Execution {
-            throttled_envelopes: throttled
-                .map(|envelope| (envelope.get_client(), envelope.get_size()))
-                .collect(),
+            throttled_envelopes: throttled.cloned().collect(),
             changed_clients: executor.changed_clients,
             has_pending_work: self.state.state_machine.has_pending_work(),
             is_checkpoint,

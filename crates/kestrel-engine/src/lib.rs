@@ -52,6 +52,7 @@ use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::crypto::{Digest, PublicKey};
+use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, Position, Timestamp};
 use kestrel_protocol::message::client::ReplyBody;
 use kestrel_protocol::nonce::ProcessSet;
@@ -71,8 +72,8 @@ pub struct Execution {
     pub results_digest: Digest,
     /// The new profile of each client that this batch registered or changed, in order of the changes.
     pub changed_clients: Vec<ClientProfile>,
-    /// The client and the size of each envelope with a throttled request, unless its client was alone.
-    pub throttled_envelopes: Vec<(ClientId, usize)>,
+    /// Each envelope with a throttled request, unless its client was alone.
+    pub throttled_envelopes: Vec<Envelope>,
     /// [`StateMachine::has_pending_work`] after this batch.
     pub has_pending_work: bool,
     /// A checkpoint is due after this batch.

@@ -2,7 +2,7 @@
 //! view out, and the clients need their replies.
 
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::message::peer::{PeerMessage, Proposal};
+use kestrel_protocol::message::peer::PeerMessage;
 
 use super::fork::Fork;
 use super::{ByzantineContext, ByzantineFilter, Outbound};
@@ -10,7 +10,7 @@ use super::{ByzantineContext, ByzantineFilter, Outbound};
 pub(super) enum BackupExcluder {
     /// Their proposals are malformed, so they halt the view (rule O7).
     Halting,
-    /// They get another chain, whose headers have invalid signatures and so are no evidence of equivocation.
+    /// They get another chain.
     Forking(Fork),
 }
 
@@ -37,11 +37,6 @@ impl ByzantineFilter for BackupExcluder {
                 message = fork.rewrite_header(context, message, |_, content| {
                     content.timestamp = content.timestamp.next();
                 });
-                if let PeerMessage::Proposal(Proposal { header, .. })
-                | PeerMessage::ProposalHeader(header) = &mut message
-                {
-                    header.signature.0[0] ^= 1;
-                }
             }
         }
         context.send_to_peer(recipient, message);

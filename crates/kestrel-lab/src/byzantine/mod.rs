@@ -216,7 +216,7 @@ pub enum Misbehaviour {
     /// As primary, make `f` backups halt the view. Answer no client.
     #[value(skip)]
     HaltedBackups,
-    /// As primary, order another chain at `f` backups, without leaving evidence. Answer no client.
+    /// As primary, order another chain at `f` backups. Answer no client.
     #[value(skip)]
     ForkedBackups,
     /// Time out every other primary's view at once.

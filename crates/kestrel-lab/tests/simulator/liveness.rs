@@ -42,9 +42,20 @@ fn is_suppressed(packet: &Packet, liar: usize) -> bool {
     packet.source == Endpoint::Node(liar) && packet.payload.get_kind() != MessageKind::Heartbeat
 }
 
+/// Keeps the backups from comparing their headers, as a primary does that signs no two for adjacent sequences.
+fn drop_evidence(world: &mut World) {
+    drop_packets(world, |packet| {
+        matches!(
+            packet.payload,
+            Payload::Peer(PeerMessage::ProposalHeader(_) | PeerMessage::Equivocation(_))
+        )
+    });
+}
+
 fn check_answers(misbehaviour: Misbehaviour) {
     run_scenario(|world| {
         world.make_node_lie(world.get_primary(), &[misbehaviour]);
+        drop_evidence(world);
         for _ in 0..20 {
             let start = world.get_time();
             complete_requests(world, 1)?;
@@ -74,13 +85,7 @@ fn backup_that_has_left_a_longer_fork_answers_and_restarts_without_a_fence() {
     run_scenario(|world| {
         let victim = get_backup(world, 1);
         world.make_node_lie(world.get_primary(), &[Misbehaviour::HaltedBackups]);
-        // The other backups get no evidence of the fork.
-        drop_packets(world, |packet| {
-            matches!(
-                packet.payload,
-                Payload::Peer(PeerMessage::ProposalHeader(_))
-            )
-        });
+        drop_evidence(world);
         let mut content = create_next_batch(world, world.get_wall_time());
         for _ in 0..6 {
             content.parent = inject_proposal(world, &[victim], content.clone());

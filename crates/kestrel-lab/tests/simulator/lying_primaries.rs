@@ -260,3 +260,23 @@ fn twin_primaries_across_a_partition_complete_on_one_side_only() {
         },
     );
 }
+
+#[test]
+fn proposal_with_an_invalid_signature_gets_no_vote() {
+    run_scenario(|world| {
+        let view = world.get_view();
+        world.mark_faulty(world.get_primary());
+        world.set_interceptor(move |packet| {
+            if let Payload::Peer(PeerMessage::Proposal(proposal)) = &mut packet.payload
+                && proposal.header.body.view == view
+            {
+                proposal.header.signature.0[0] ^= 1;
+            }
+            Verdict::Deliver
+        });
+        complete_requests(world, 1)?;
+        assert!(world.get_view() > view);
+        assert!(world.get_count(Counter::Suspected(Suspicion::InvalidProposal)) > 0);
+        Ok(())
+    });
+}

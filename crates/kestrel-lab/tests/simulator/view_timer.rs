@@ -58,3 +58,21 @@ fn view_change_finishes_although_the_quorum_needs_very_slow_disks() {
         });
     }
 }
+
+#[test]
+fn requests_complete_although_every_sync_counts_as_hung() {
+    for sync_ms in [1200, 3000] {
+        run_scenario(|world| {
+            let view = world.get_view();
+            for node in 0..world.get_node_count() {
+                world.set_extra_sync_delay(node, to_duration(sync_ms));
+            }
+            world.wait_until("the view ends", |world| world.get_view() > view)?;
+            let request = world.submit_request(0);
+            assert!(world.run_until(to_duration(30 * sync_ms), |world| {
+                world.get_completion(request).is_some()
+            })?);
+            Ok(())
+        });
+    }
+}

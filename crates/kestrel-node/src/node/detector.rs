@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Timing;
 use super::consensus::{Consensus, EndedView};
+use super::health::SYNC_DURATION_MAX;
 use super::peers::Peers;
 use super::silence::SilenceTimer;
 use crate::effect::Suspicion;
@@ -268,12 +269,15 @@ impl FailureDetector {
         (stall_duration >= progress_timeout).then_some(Suspicion::NoProgress)
     }
 
+    /// Returns whether `id` can lead a view. A sync that counts as hung does not prevent that if a quorum's take about
+    /// as long, because no other primary would be faster.
     pub fn is_available(&self, id: ReplicaId, observation: Observation<'_>) -> bool {
-        let silence_timeout = self.get_silence_timeout(observation.peers);
-        observation
-            .peers
-            .get_peer(id)
-            .is_available(observation.now, silence_timeout)
+        let peer = observation.peers.get_peer(id);
+        let sync_duration = Duration::from_micros(peer.heartbeat.sync_duration_us.into());
+        let is_as_slow_as_quorum =
+            (SYNC_DURATION_MAX..2 * self.quorum_sync_duration).contains(&sync_duration);
+        peer.is_reachable(observation.now, self.get_silence_timeout(observation.peers))
+            && (peer.heartbeat.is_voting || is_as_slow_as_quorum)
     }
 
     /// Replicas can disagree on who is down or slow, and so together skip every view. After a cycle without a commit

@@ -10,7 +10,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::status::Impairment;
 
 /// A sync that takes longer counts as hung.
-const SYNC_DURATION_MAX: Duration = Duration::from_secs(1);
+pub(super) const SYNC_DURATION_MAX: Duration = Duration::from_secs(1);
 /// A full ledger queue that does not shrink for longer counts as hung.
 const LEDGER_STALL_MAX: Duration = Duration::from_secs(10);
 /// After a pause, the first heartbeats that a process reads are old. So a clock must differ for this long.

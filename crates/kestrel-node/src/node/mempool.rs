@@ -21,6 +21,7 @@ use kestrel_engine::ClientReply;
 use kestrel_protocol::batch::{Batch, FinalRun};
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::directory::ClientDirectory;
+use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, Now, ReplicaId, View};
 
@@ -41,7 +42,7 @@ pub(super) enum Task {
     },
     ChargeReplies(Vec<ClientReply>),
     /// See [`kestrel_engine::Execution::throttled_envelopes`].
-    PauseClients(Vec<(ClientId, usize)>),
+    PauseClients(Vec<Envelope>),
     HandleForward(Box<Forward>),
     ChargeInvalidMacs {
         sender: ReplicaId,
@@ -200,7 +201,9 @@ impl Mempool {
             Task::ChargeReplies(replies) => {
                 replies.iter().for_each(|reply| self.charge_reply(reply))
             }
-            Task::PauseClients(envelopes) => self.proposer.pause_clients(&envelopes, now),
+            Task::PauseClients(envelopes) => {
+                self.proposer.pause_clients(&envelopes, &self.ordered, now)
+            }
             Task::HandleForward(forward) => self.proposer.handle_forward(
                 *forward,
                 self.role.view,

@@ -50,11 +50,6 @@ impl Peer {
         self.is_connected && now <= self.heard_at + silence_timeout
     }
 
-    /// Returns whether the peer is reachable, and neither starting, fenced nor impaired.
-    pub fn is_available(&self, now: Duration, silence_timeout: Duration) -> bool {
-        self.is_reachable(now, silence_timeout) && self.heartbeat.is_voting
-    }
-
     pub fn get_heard_time(&self) -> Duration {
         self.heard_at
     }

@@ -16,7 +16,7 @@ use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::directory::ClientDirectory;
-use kestrel_protocol::envelope::Submission;
+use kestrel_protocol::envelope::{Envelope, Submission};
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, View};
 use kestrel_protocol::message::client::{Overload, ToClient};
 use kestrel_protocol::token_bucket::{TokenBucket, compute_byte_cost};
@@ -38,6 +38,8 @@ pub(super) struct Proposer {
     forward_budgets: Vec<TokenBucket>,
     /// When backlog first answered a forward of each envelope. The budgets allow about 32 entries per second and backup.
     deferral_times: HashMap<Digest, Duration>,
+    /// A registered client's replays are refused while its entry has a debt.
+    replay_pauses: HashMap<ClientId, TokenBucket>,
 }
 
 impl Proposer {
@@ -48,6 +50,7 @@ impl Proposer {
             quotas: LogQuotas::new(cluster),
             mac_reports: MacReports::default(),
             deferral_times: HashMap::default(),
+            replay_pauses: HashMap::default(),
             forward_budgets: vec![TokenBucket::default(); cluster.get_replica_count()],
         }
     }
@@ -75,7 +78,10 @@ impl Proposer {
         let client = submission.get_client();
         self.view = self.view.max(view);
 
-        let cause = if !self.queue.has_capacity(client, &submission.account) {
+        let is_paused_replay = submission.account.is_replay
+            && (self.replay_pauses.get(&client))
+                .is_some_and(|pause| !pause.get_debt(now).is_zero());
+        let cause = if is_paused_replay || !self.queue.has_capacity(client, &submission.account) {
             Overload::QueueFull
         } else if !self.quotas.has_credit(&submission, now) {
             Overload::LogQuota
@@ -135,11 +141,24 @@ impl Proposer {
     }
 
     /// Rule F6: pauses the clients of [`kestrel_engine::Execution::throttled_envelopes`]. A forward overrides the pause,
-    /// so the backups need not know of it.
-    pub fn pause_clients(&mut self, throttled_envelopes: &[(ClientId, usize)], now: Duration) {
-        for &(client, byte_count) in throttled_envelopes {
-            let duration = compute_byte_cost(byte_count, THROTTLED_BYTES_PER_SECOND);
-            self.queue.pause_client(client, duration, now);
+    /// so the backups need not know of it. Others can send a client's replays, so those pause only its replays (rule F7).
+    pub fn pause_clients(
+        &mut self,
+        throttled_envelopes: &[Envelope],
+        ordered: &OrderedEnvelopes,
+        now: Duration,
+    ) {
+        for envelope in throttled_envelopes {
+            let client = envelope.get_client();
+            let duration = compute_byte_cost(envelope.get_size(), THROTTLED_BYTES_PER_SECOND);
+            if ordered.was_replay(&envelope.get_digest()) {
+                self.replay_pauses
+                    .entry(client)
+                    .or_default()
+                    .charge(now, duration);
+            } else {
+                self.queue.pause_client(client, duration, now);
+            }
         }
     }
 

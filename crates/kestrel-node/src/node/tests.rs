@@ -6,7 +6,9 @@ use std::time::Duration;
 use super::consensus::Collector;
 use super::forward::{ExclusionReason, ForwardedEnvelope};
 use super::ordered::OrderedEnvelopes;
+use super::outbox::Outbox;
 use super::pacing::BATCH_BYTES_TARGET;
+use super::proposer::Proposer;
 use super::queue::FairQueue;
 use super::selection::select_start_base;
 use crate::admission::{AdmittedSubmission, LogAccount};
@@ -15,6 +17,7 @@ use kestrel_protocol::cluster::{Cluster, Genesis, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Ed25519Verifier, SecretKey, Signature, Signer};
 use kestrel_protocol::envelope::{ENVELOPE_OVERHEAD_BYTES, Envelope, EnvelopeHeader, Submission};
+use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp, View};
 use kestrel_protocol::message::consensus::{
     Certificate, NewView, ProposalHeader, Report, Statement, Timeout, ViewChange, Vote,
@@ -538,4 +541,35 @@ fn primary_that_keeps_a_backup_lagging_cannot_hide_censorship() {
         assert!(watch.is_censored(timeout, Some(ExclusionReason::FullWindow)));
         assert!(!watch.is_censored(timeout, Some(ExclusionReason::BehindQuorum)));
     }
+}
+
+#[test]
+fn throttled_replay_pauses_only_the_replays_of_its_client() {
+    let identity = Identity {
+        cluster: Arc::new(create_cluster("first")),
+        id: ReplicaId(0),
+        key: Arc::new(create_key(0)),
+    };
+    let mut replay = create_submission(0, 0, 1 << 10);
+    replay.account.is_replay = true;
+    let envelope = replay.submission.envelope.clone();
+    let mut ordered = OrderedEnvelopes::default();
+    ordered.insert_batch(&Batch::from(BatchContent {
+        parent: GENESIS,
+        timestamp: Timestamp(0),
+        kind: BatchKind::PROPOSED,
+        envelopes: vec![envelope.clone(); 2],
+    }));
+    let mut proposer = Proposer::new(&identity.cluster);
+    proposer.pause_clients(&[envelope], &ordered, Duration::ZERO);
+
+    let outbox = &mut Outbox::new(identity);
+    let results = [replay, create_submission(0, 1, 1 << 10)].map(|submission| {
+        proposer
+            .enqueue_submission(submission, View(0), outbox)
+            .is_ok()
+    });
+    let batch = proposer.take_batch(BATCH_BYTES_TARGET, Duration::ZERO);
+    assert_eq!(list_nonces(&batch, 0), [1]);
+    assert_eq!(results, [false, true]);
 }

@@ -97,6 +97,8 @@ struct ViewState {
     position: WritePosition,
     /// Set once the primary has contradicted itself or this replica's chain (rule O7).
     is_halted: bool,
+    /// Two conflicting proposals of the view have been stored and broadcast.
+    has_evidence: bool,
     /// Rule F4: this replica's clock has contradicted a clock check.
     has_refused_clock_check: bool,
     /// The sequence of the certificate with which this process became active in the view.

@@ -1,6 +1,6 @@
 //! Making and receiving proposals (rule O2), and the evidence that two of them conflict (rule O7).
 //!
-//! The link has authenticated the primary, so a header's signature is verified only when it is needed as evidence.
+//! The link has authenticated the primary. A header's signature makes it evidence, and is verified just before the vote.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::node::Rejection;
 use crate::node::outbox::{Outbox, Target};
 use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
 use kestrel_protocol::crypto::Mac;
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::message::consensus::{Equivocation, ProposalHeader, Statement};
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::signed::Signed;
@@ -30,6 +30,7 @@ const UNSTORED_WINDOWS_MAX: usize = 4;
 
 pub(super) struct ReceivedProposal {
     pub header: Signed<ProposalHeader>,
+    is_header_verified: bool,
     /// This replica's MAC of each envelope. Empty if the batch did not come with the header.
     pub macs: Vec<Mac>,
     pub has_valid_macs: bool,
@@ -40,6 +41,7 @@ impl ReceivedProposal {
     fn from_header(header: Signed<ProposalHeader>) -> Self {
         Self {
             header,
+            is_header_verified: false,
             macs: Vec::new(),
             has_valid_macs: false,
             traces: ProposalTraces::default(),
@@ -166,7 +168,11 @@ impl Consensus {
             ));
         }
 
-        if self.admit_header(header, outbox)? {
+        // The header of a vote is kept as evidence.
+        let has_voted = batch.get_sequence() <= self.get_tip().sequence
+            && (self.current.proposals.get(&batch.get_sequence()))
+                .is_some_and(|held| held.is_header_verified);
+        if self.admit_header(header, outbox)? && !has_voted {
             let traces = ProposalTraces {
                 traces,
                 received_at,
@@ -175,6 +181,7 @@ impl Consensus {
                 batch.get_sequence(),
                 ReceivedProposal {
                     header,
+                    is_header_verified: false,
                     macs,
                     has_valid_macs: local.has_valid_macs,
                     traces,
@@ -204,6 +211,18 @@ impl Consensus {
         Ok(())
     }
 
+    /// Returns whether the primary has signed the held header of `sequence`.
+    pub(super) fn verify_header(&mut self, sequence: Sequence) -> bool {
+        self.current
+            .proposals
+            .get_mut(&sequence)
+            .is_some_and(|held| {
+                held.is_header_verified =
+                    held.is_header_verified || held.header.is_valid(&self.identity.cluster);
+                held.is_header_verified
+            })
+    }
+
     fn check_header_sender(
         &self,
         sender: ReplicaId,
@@ -223,7 +242,9 @@ impl Consensus {
         header: Signed<ProposalHeader>,
         outbox: &mut Outbox,
     ) -> Result<bool, Rejection> {
-        if let Some(held) = self.find_conflicting_header(&header.body) {
+        if !self.current.is_halted
+            && let Some(held) = self.find_conflicting_header(&header.body)
+        {
             self.halt_view(Suspicion::Equivocation, outbox);
             self.publish_equivocation(
                 Equivocation {
@@ -239,7 +260,7 @@ impl Consensus {
         Ok(header.body.parent.sequence >= self.get_final_sequence())
     }
 
-    /// Returns a held header that conflicts with `header`, unless the view is halted already.
+    /// Returns a held header that conflicts with `header`, unless the view has evidence already.
     pub fn find_conflicting_header(
         &self,
         header: &ProposalHeader,
@@ -248,7 +269,7 @@ impl Consensus {
         let neighbours = self.current.proposals.range(first..=first.next().next());
         let mut held_proposals = neighbours
             .map(|(_, held)| held.header)
-            .filter(|_| !self.current.is_halted);
+            .filter(|_| !self.current.has_evidence);
         held_proposals.find(|held| held.body.conflicts_with(header))
     }
 
@@ -281,7 +302,7 @@ impl Consensus {
         outbox: &mut Outbox,
     ) -> Result<(), Rejection> {
         self.check_view(evidence.first.body.view)?;
-        if self.current.is_halted {
+        if self.current.has_evidence {
             Ok(())
         } else {
             self.publish_equivocation(evidence, outbox)
@@ -335,6 +356,7 @@ impl Consensus {
             return Err(Rejection::InvalidSignature);
         }
 
+        self.current.has_evidence = true;
         outbox.send(
             Target::Others,
             PeerMessage::Equivocation(Box::new(evidence)),

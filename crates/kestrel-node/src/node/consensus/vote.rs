@@ -76,6 +76,9 @@ impl Consensus {
                     return self.halt_view(Suspicion::InvalidProposal, outbox);
                 }
             };
+            if !self.verify_header(ordered.sequence) {
+                return self.halt_view(Suspicion::InvalidProposal, outbox);
+            }
             for batch in path {
                 if !self.can_extend_chain(batch.get_size()) || self.is_congested(outbox) {
                     return;
