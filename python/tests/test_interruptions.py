@@ -4,15 +4,17 @@ import asyncio
 import copy
 import signal
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from decimal import Decimal
 from pathlib import Path
 from types import CodeType, FrameType
+from unittest import mock
 
 import kestrel
 import pytest
 from cluster import TIMEOUT_SECONDS, Cluster
 from kestrel import Client, NewOrder, Session, aio
+from known_issues import KnownIssueError
 
 ORDER_COUNT = 3000
 SESSION_WINDOW = 4096
@@ -210,3 +212,45 @@ def test_canceled_mass_cancel_finishes_and_canceled_reads_do_not_fill_the_window
             assert session.take_unclaimed() == []
 
     asyncio.run(run_test())
+
+
+def test_busy_depth_feed_lets_other_tasks_run(cluster: Cluster, session_id: int, symbol: str) -> None:
+    async def run_test() -> None:
+        async with await aio.connect(cluster.directory, 2, request_timeout=TIMEOUT_SECONDS) as client:
+            session = await client.open_session(session_id)
+            feed = await session.join_depth(symbol)
+            await session.execute(NewOrder(symbol, "buy", 1, 1))
+            await asyncio.sleep(0.5)
+            other_task = asyncio.create_task(asyncio.Lock().acquire())
+            assert await feed.read_updates()
+            assert other_task.done()
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True)
+def test_known_issue_exception_inside_call_soon_leaves_the_task_scheduled(cluster: Cluster, session_id: int) -> None:
+    async def run_test() -> None:
+        loop = asyncio.get_running_loop()
+        async with await aio.connect(cluster.directory, 2, request_timeout=TIMEOUT_SECONDS) as client:
+            session = await client.open_session(session_id)
+            interrupted = asyncio.Event()
+
+            def interrupt_once(*_: object, **__: object) -> None:
+                patch.stop()
+                interrupted.set()
+                raise Interruption
+
+            patch = mock.patch.object(loop, "call_soon", interrupt_once)
+            with cluster.pause_replicas():
+                task = asyncio.create_task(session.get_market_status())
+                await asyncio.sleep(0)
+                patch.start()
+            await interrupted.wait()
+            await asyncio.wait([task], timeout=1)
+            if not task.done():
+                raise KnownIssueError("the task was never scheduled again")
+
+    # `asyncio.run` would wait for that task for ever.
+    with closing(asyncio.new_event_loop()) as loop:
+        loop.run_until_complete(run_test())

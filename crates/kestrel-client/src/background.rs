@@ -13,7 +13,7 @@ use kestrel_protocol::client::{
 use kestrel_protocol::ids::{ReplicaId, RequestNumber, SessionId};
 use kestrel_protocol::message::client::{Overload, ToReplica};
 use kestrel_protocol::request::OPERATION_BYTES_MAX;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::decryption::decrypt_response;
 use crate::results::{Ending, SharedSession};
@@ -24,7 +24,12 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A refusal is reported for this long. A refused client retries more often, and completes some envelopes in between.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
+/// Longest time between two checks of the requested confirmations.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(10);
+
 pub enum Task {
+    /// The sender is dropped once the cluster has confirmed the session, or the session has ended.
+    Confirm(Arc<SharedSession>, oneshot::Sender<()>),
     Open(Arc<SharedSession>),
     Abandon(Arc<SharedSession>),
     Close(Arc<SharedSession>),
@@ -180,6 +185,13 @@ fn end_locally(session: &SharedSession, sent_count: u64) {
     session.end(Ending::Closed);
 }
 
+struct Confirmation {
+    session: Arc<SharedSession>,
+    /// The envelopes that had been sent when it was requested.
+    envelope_count: u64,
+    completion: oneshot::Sender<()>,
+}
+
 /// Turns the state machine's events into results.
 struct Dispatcher {
     mailbox: Arc<Mailbox>,
@@ -188,6 +200,7 @@ struct Dispatcher {
     stream_subscribers: Vec<mpsc::Sender<(ReplicaId, Bytes)>>,
     /// Acknowledgements of results that the application had discarded before they arrived.
     acknowledgements: Vec<(SessionId, RequestNumber)>,
+    confirmations: Vec<Confirmation>,
 }
 
 impl Dispatcher {
@@ -268,6 +281,22 @@ impl Dispatcher {
             .is_some_and(|current| Arc::ptr_eq(current, session))
     }
 
+    fn finish_confirmations(&mut self, driver: &mut Driver) {
+        self.confirmations.retain(
+            |Confirmation {
+                 session,
+                 envelope_count,
+                 completion,
+             }| {
+                !completion.is_closed()
+                    && session.lock_results().ending.is_none()
+                    && !driver
+                        .inspect_client(0)
+                        .is_confirmed_after(session.id, *envelope_count)
+            },
+        );
+    }
+
     fn run_task(&mut self, task: Task, operations: &[u8], driver: &mut Driver) {
         let sent_count = driver.get_sent_count(0);
         let client = driver.get_client(0);
@@ -307,6 +336,14 @@ impl Dispatcher {
                     .expect("a handle exists only for a session that has opened");
             }
             Task::Abandon(_) | Task::Void(..) | Task::Acknowledge(..) | Task::Close(_) => {}
+            Task::Confirm(session, completion) => {
+                client.request_confirmation(session.id);
+                self.confirmations.push(Confirmation {
+                    session,
+                    envelope_count: client.get_statistics().envelope_count,
+                    completion,
+                });
+            }
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
             Task::ReportStreamStall => driver.report_stream_stall(0),
             Task::SendStreamRequest(replica, request) => {
@@ -324,6 +361,7 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         recovered: HashMap::default(),
         stream_subscribers: Vec::new(),
         acknowledgements: Vec::new(),
+        confirmations: Vec::new(),
     };
     let (mut tasks, mut operations) = (Vec::new(), Vec::new());
     loop {
@@ -343,7 +381,13 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         if is_closed {
             break;
         }
-        if let Err(error) = driver.poll(Duration::MAX, |_, event| dispatcher.handle_event(event)) {
+        dispatcher.finish_confirmations(&mut driver);
+        let timeout = if dispatcher.confirmations.is_empty() {
+            Duration::MAX
+        } else {
+            CONFIRMATION_INTERVAL
+        };
+        if let Err(error) = driver.poll(timeout, |_, event| dispatcher.handle_event(event)) {
             tracing::error!(%error, "the client's event loop failed");
             mailbox.close();
         }

@@ -187,6 +187,11 @@ impl Driver {
         self.slots[index].connection.route.attached
     }
 
+    /// Unlike [`Self::get_client`], it does not schedule a round for the client.
+    pub(crate) fn inspect_client(&self, index: usize) -> &Client {
+        &self.slots[index].connection.client
+    }
+
     /// Returns how many envelopes of a client may have left the process.
     pub(crate) fn get_sent_count(&self, index: usize) -> u64 {
         self.slots[index].connection.sent_count
@@ -306,7 +311,9 @@ impl Driver {
         // One round writes what is queued without a session, such as the end of a subscription.
         self.service_ready(&mut |_, _| {});
         let is_busy = |slot: &Slot| {
-            !slot.connection.client.is_idle() && slot.connection.client.get_backlog() == 0
+            let client = &slot.connection.client;
+            !client.is_idle()
+                && (client.get_backlog() == 0 || client.has_unconfirmed_acknowledgements())
         };
         while self.slots.iter().any(is_busy)
             && let Some(remaining) = deadline.checked_duration_since(Instant::now())

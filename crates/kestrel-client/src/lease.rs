@@ -11,8 +11,8 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Acknowledgement, Client, Error, NotSent, Operation, Pending, Rejection, Session, SessionError,
-    SessionId, UnknownCause,
+    Client, Error, NotSent, Operation, Pending, Rejection, Session, SessionError, SessionId,
+    UnknownCause,
 };
 
 /// The book's shortest lease allows for this interval.
@@ -201,7 +201,7 @@ impl Client {
         let renewal_id = SessionId(session.0.wrapping_add(RENEWAL_SESSION_OFFSET));
         let renewer = Renewer {
             renewal_session: self
-                .open_session(renewal_id, Acknowledgement::OnDelivery)
+                .open_internal_session(renewal_id, self.get_options().request_timeout)
                 .await?,
             protected_session: session,
             timeout_us: timeout.as_micros().try_into().unwrap_or(u64::MAX),

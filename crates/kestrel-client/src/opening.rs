@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
+
 use crate::background::Task;
 use crate::results::{Ending, SharedSession};
 use crate::{
@@ -13,6 +15,13 @@ use crate::{
 /// An opening takes handshakes and several round trips, and starts again after a timeout. With a shorter timeout it
 /// might never succeed.
 const OPEN_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opener {
+    Application,
+    /// Its next request fails if the session has been taken over, so an open one needs no confirmation.
+    Library,
+}
 
 /// One call that waits for a session to open. Dropping the last one abandons the opening, which could otherwise shut
 /// another process out at any later time.
@@ -41,7 +50,8 @@ impl Drop for OpenWaiter<'_> {
 
 impl Client {
     /// Opens a session, or resumes it and shuts out the process that used it before. See [`Session::get_recovered`].
-    /// If this client already has the session open with the same `acknowledgement`, it returns another handle.
+    /// If the cluster confirms that this client still has the session open, it returns another handle, provided that
+    /// `acknowledgement` is the same.
     ///
     /// It waits up to `Options::request_timeout`, and at least one second.
     pub async fn open_session(
@@ -60,21 +70,42 @@ impl Client {
         id: SessionId,
         acknowledgement: Acknowledgement,
     ) -> Result<Session, Error> {
-        self.resume_with_timeout(id, acknowledgement, self.get_options().request_timeout)
+        let request_timeout = self.get_options().request_timeout;
+        self.resume_with_timeout(id, acknowledgement, request_timeout, Opener::Application)
             .await
     }
 
+    /// Opens a session that only the library uses.
+    pub(crate) async fn open_internal_session(
+        &self,
+        id: SessionId,
+        request_timeout: Duration,
+    ) -> Result<Session, Error> {
+        self.resume_with_timeout(
+            id,
+            Acknowledgement::OnDelivery,
+            request_timeout,
+            Opener::Library,
+        )
+        .await
+        .inspect(Session::release_recovered)
+    }
+
     /// `request_timeout` applies to the opening, and to the requests of the returned handle.
-    pub(crate) async fn resume_with_timeout(
+    async fn resume_with_timeout(
         &self,
         id: SessionId,
         acknowledgement: Acknowledgement,
         request_timeout: Duration,
+        opener: Opener,
     ) -> Result<Session, Error> {
         let timeout = request_timeout.max(OPEN_TIMEOUT_MIN);
-        let mut waiter = self.find_or_open(id, acknowledgement)?;
-        let result =
-            tokio::time::timeout(timeout, self.wait_until_open(&mut waiter, acknowledgement)).await;
+        let mut waiter = self.find_or_open(id, acknowledgement);
+        let result = tokio::time::timeout(
+            timeout,
+            self.wait_until_open(&mut waiter, acknowledgement, opener),
+        )
+        .await;
         let shared = waiter.shared.clone();
         drop(waiter);
 
@@ -92,30 +123,36 @@ impl Client {
         &'a self,
         waiter: &mut OpenWaiter<'a>,
         acknowledgement: Acknowledgement,
+        opener: Opener,
     ) -> Result<(), Error> {
         loop {
             let shared = waiter.shared.clone();
             let opened = shared.opened.notified();
             if shared.recovered.get().is_none() {
                 opened.await;
+            } else if opener == Opener::Application {
+                // An idle session does not learn that another process has opened it.
+                let (sender, receiver) = oneshot::channel();
+                self.get_mailbox()
+                    .queue_task(Task::Confirm(shared.clone(), sender));
+                _ = receiver.await;
             }
             if let Some(Err(error)) = shared.recovered.get() {
                 return Err(error.clone());
             }
-            if !shared.lock_results().is_closing {
+            if shared.lock_results().is_open() {
+                if shared.acknowledgement != acknowledgement {
+                    return Err(NotSent::AcknowledgementMismatch(shared.acknowledgement).into());
+                }
                 return Ok(());
             }
-            // The id can be opened again once the session has closed.
+            // The id can be opened again once the session has ended.
             shared.wait_until_ended().await;
-            *waiter = self.find_or_open(shared.id, acknowledgement)?;
+            *waiter = self.find_or_open(shared.id, acknowledgement);
         }
     }
 
-    fn find_or_open(
-        &self,
-        id: SessionId,
-        acknowledgement: Acknowledgement,
-    ) -> Result<OpenWaiter<'_>, NotSent> {
+    fn find_or_open(&self, id: SessionId, acknowledgement: Acknowledgement) -> OpenWaiter<'_> {
         let mut sessions = self.lock_sessions();
         let existing = sessions
             .get(&id)
@@ -129,16 +166,11 @@ impl Client {
             session
         });
 
-        let mut results = shared.lock_results();
-        if shared.acknowledgement != acknowledgement && !results.is_closing {
-            return Err(NotSent::AcknowledgementMismatch(shared.acknowledgement));
-        }
-        results.waiter_count += 1;
-        drop(results);
-        Ok(OpenWaiter {
+        shared.lock_results().waiter_count += 1;
+        OpenWaiter {
             client: self,
             shared,
-        })
+        }
     }
 
     /// Returns `Error::NotSent` only if no `Open` of `shared` has left the process, and none will.

@@ -17,9 +17,8 @@ impl Session {
         let id = SessionId(self.get_id().0.wrapping_add(READER_SESSION_OFFSET));
         let reader = self
             .client
-            .resume_with_timeout(id, Acknowledgement::OnDelivery, request_timeout)
+            .open_internal_session(id, request_timeout)
             .await?;
-        reader.release_recovered();
         reader.shared.lock_results().is_reader = true;
         self.shared.lock_results().reader = Some(reader.shared.clone());
         Ok(reader)

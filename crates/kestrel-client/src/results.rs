@@ -194,6 +194,10 @@ impl Results {
         RequestNumber(self.released_through + self.cells.len() as u64 + 1)
     }
 
+    pub fn is_open(&self) -> bool {
+        !self.is_closing && self.ending.is_none()
+    }
+
     pub fn get_released_through(&self) -> RequestNumber {
         RequestNumber(self.released_through)
     }

@@ -44,13 +44,15 @@ impl Destination {
     fn write_now(self, text: &str) -> io::Result<()> {
         match self {
             Self::Notices => io::stderr().write_all(text.as_bytes()),
-            Self::Output => io::stdout()
-                .write_all(text.as_bytes())
-                .inspect_err(|error| {
-                    if error.kind() != io::ErrorKind::BrokenPipe {
-                        record_failure();
-                    }
-                }),
+            Self::Output => io::stdout().write_all(text.as_bytes()).or_else(|error| {
+                match error.kind() {
+                    // The command must still send its remaining requests.
+                    io::ErrorKind::BrokenPipe if lock_state().is_key_locked => return Ok(()),
+                    io::ErrorKind::BrokenPipe => {}
+                    _ => record_failure(),
+                }
+                Err(error)
+            }),
         }
     }
 

@@ -49,6 +49,8 @@ class DepthFeed(BaseDepthFeed):
 
     async def read_updates(self, timeout: float = math.inf) -> list[tuple[Side, DepthLevel]]:  # noqa: ASYNC109
         """Wait for changes, apply them and return them. The list is empty after `timeout` seconds."""
+        # A busy feed never waits, and would otherwise keep the other tasks from running.
+        await asyncio.sleep(0)
         return await await_call(self._feed.read_updates(timeout))
 
 

@@ -234,3 +234,35 @@ async fn known_issue_recovered_duplicate_label_keeps_its_reason() {
         "known issue: a recovered duplicate label is reported as expired"
     );
 }
+
+#[tokio::test]
+async fn second_opening_shuts_out_a_process_that_has_opened_the_session_since() {
+    let fixture = Fixture::start(|_| {});
+    let (client, _) = fixture.open_session().await;
+    let (_other, other_session) = fixture.open_session().await;
+    other_session.execute(&create_order(1)).await.unwrap();
+
+    let session = client
+        .open_session(SESSION, Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+
+    assert_eq!(session.get_next_number().0, 2);
+    assert!(other_session.execute(&create_order(2)).await.is_err());
+}
+
+#[tokio::test]
+async fn closing_client_acknowledges_its_results_while_requests_are_unfinished() {
+    let fixture = Fixture::start(|_| {});
+    for id in 0..20 {
+        let (client, session) = fixture.open_session().await;
+        assert_eq!(session.get_recovered(), []);
+        let other = client
+            .open_session(OTHER_SESSION, Acknowledgement::OnDelivery)
+            .await
+            .unwrap();
+        session.execute(&create_order(id)).await.unwrap();
+        other.submit(&create_order(id)).unwrap().discard();
+        client.close().await;
+    }
+}

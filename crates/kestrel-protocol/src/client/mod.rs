@@ -266,6 +266,21 @@ impl Client {
         self.sessions.acknowledge(session, through);
     }
 
+    /// Asks the cluster whether this client still has `session`. If it does not, `Event::SessionFailed` follows.
+    pub fn request_confirmation(&mut self, session: SessionId) {
+        self.sessions.request_confirmation(session);
+    }
+
+    /// Returns whether the cluster has accepted `session` in an envelope after the first `envelope_count`.
+    pub fn is_confirmed_after(&self, session: SessionId, envelope_count: u64) -> bool {
+        self.sessions.get_confirmed_envelope(session) > Some(envelope_count)
+    }
+
+    /// Returns whether the cluster may lack an acknowledgement.
+    pub fn has_unconfirmed_acknowledgements(&self) -> bool {
+        self.sessions.has_unconfirmed_acknowledgements()
+    }
+
     /// Sends all acknowledgements at the next poll, for example before the process exits.
     pub fn flush_acknowledgements(&mut self) {
         self.sessions.flush_acknowledgements(None);

@@ -91,6 +91,10 @@ pub(super) struct Session {
     pub acknowledged: u64,
     /// The highest value of `acknowledged` that has been transmitted.
     pub acknowledged_sent: u64,
+    /// The envelope that first carried `acknowledged_sent`.
+    pub acknowledgement_envelope: EnvelopeIndex,
+    /// The latest envelope in which the cluster has accepted the session's epoch.
+    pub confirmed_envelope: EnvelopeIndex,
     /// An `Open`, a `Close` or a standalone acknowledgement is due.
     pub needs_control: bool,
     /// The next transmission follows a loss, so it also goes to the backups.
@@ -117,6 +121,8 @@ impl Session {
             sent_through: 0,
             acknowledged: 0,
             acknowledged_sent: 0,
+            acknowledgement_envelope: 0,
+            confirmed_envelope: 0,
             needs_control: false,
             needs_watch: false,
             is_queued: false,
@@ -193,6 +199,9 @@ impl Session {
             },
         };
         self.needs_control = false;
+        if self.acknowledged_sent < self.acknowledged {
+            self.acknowledgement_envelope = envelope;
+        }
         self.acknowledged_sent = self.acknowledged;
         self.sent_through = self.sent_through.max(number);
         self.cursor = self.cursor.max(number + 1);

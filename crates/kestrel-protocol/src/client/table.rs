@@ -1,5 +1,6 @@
 //! All sessions of one client, and the order in which they transmit.
 
+mod confirmation;
 mod outcomes;
 
 use std::collections::VecDeque;

@@ -17,6 +17,8 @@ pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// After this many unanswered requests, a replica is silent. Its refusals no longer count, because they may be outdated.
 const STALE_REQUEST_COUNT: u32 = 4;
+/// After this many, it has dropped the subscription. A new one begins at the current cursor once it answers.
+const EXPIRED_REQUEST_COUNT: u32 = 10;
 
 /// The timestamp of the last batch before `end`.
 #[derive(Clone, Copy)]
@@ -58,12 +60,21 @@ pub(super) struct Source {
     /// The latest page reached the end of the replica's events.
     is_current: bool,
     attempt: u32,
+    /// The cursor of the first request of `attempt`.
+    attempt_start: Option<Cursor>,
     /// The replica's position is not the one that the subscriber needs, so the next request begins a new attempt.
     needs_restart: bool,
     request_number: u64,
     /// `None` if a request is due at once.
     request_time: Option<Duration>,
     unanswered_count: u32,
+    /// The request that ends the subscription of a standby is due.
+    needs_unsubscribe: bool,
+    /// Pages of an ended subscription may be in transit until the replica answers the `GetRange` that follows it. No new
+    /// subscription begins before that, so a slow link holds at most one window of each replica.
+    is_draining: bool,
+    /// Answers to repetitions of that `GetRange` which may still precede the pages of the next subscription.
+    stale_range_count: u32,
     /// The replica has a new key, which has had no request yet. So a response can only be a queued one of the evicted key.
     is_replaced: bool,
 }
@@ -98,6 +109,9 @@ impl Source {
                 request_number: self.request_number,
 
                 is_replaced: self.is_replaced,
+                needs_unsubscribe: detail.is_none() || self.needs_unsubscribe,
+                is_draining: detail.is_none() || self.is_draining,
+                stale_range_count: self.stale_range_count,
                 ..Self::default()
             };
         }
@@ -158,8 +172,25 @@ impl Source {
 
     /// `cursor` is the subscriber's, once its start is known.
     pub fn handle_response(&mut self, response: StreamResponse, cursor: Option<Cursor>) {
+        if !matches!(response, StreamResponse::Range { .. }) {
+            self.stale_range_count = 0;
+        }
         match (response, cursor) {
-            _ if self.is_replaced || self.detail.is_none() => return,
+            _ if self.is_replaced => return,
+            (StreamResponse::Range { .. }, _) if self.stale_range_count > 0 => {
+                self.stale_range_count -= 1;
+                return;
+            }
+            (StreamResponse::Range { .. }, Some(_))
+                if self.is_draining && !self.needs_unsubscribe =>
+            {
+                self.is_draining = false;
+                self.stale_range_count = self.unanswered_count.saturating_sub(1);
+                if self.detail.is_some() {
+                    self.expedite_request();
+                }
+            }
+            _ if self.detail.is_none() => return,
             (StreamResponse::Revoked, _) => self.refusal = Some(Refusal::Revoked),
             (StreamResponse::Range { first, end }, None) => {
                 self.range = Some(first..end);
@@ -238,6 +269,12 @@ impl Source {
         self.needs_restart |= self.gap.take_if(|gap| gap.end <= cursor).is_some();
     }
 
+    /// Makes the replica send from `cursor` on, without the pages before it.
+    pub fn restart_at(&mut self, cursor: Cursor) {
+        self.skip_to(cursor);
+        self.needs_restart |= self.attempt_start.is_some() && self.end < cursor;
+    }
+
     /// Returns the time at which the next request is due.
     pub fn get_deadline(&self) -> Duration {
         let Some(request_time) = self
@@ -267,7 +304,11 @@ impl Source {
         cursor: Option<Cursor>,
         now: Duration,
     ) -> StreamRequest {
+        if self.unanswered_count == EXPIRED_REQUEST_COUNT && self.attempt_start.is_some() {
+            (self.is_draining, self.needs_restart) = (true, true);
+        }
         if std::mem::take(&mut self.needs_restart) {
+            self.attempt_start = None;
             self.attempt = self.attempt.saturating_add(1);
         }
         self.is_replaced = false;
@@ -277,12 +318,17 @@ impl Source {
         self.consumed_bytes = 0;
 
         match (cursor, self.detail) {
-            (None, _) => StreamRequest::GetRange(topic),
-            (Some(_), None) => self.create_unsubscribe(),
+            _ if std::mem::take(&mut self.needs_unsubscribe) => {
+                self.expedite_request();
+                self.create_unsubscribe()
+            }
+            (None, _) | (_, None) => StreamRequest::GetRange(topic),
+            _ if self.is_draining => StreamRequest::GetRange(topic),
             (Some(cursor), Some(detail)) => StreamRequest::Subscribe {
                 number: self.request_number,
                 topic,
-                cursor,
+                // Pages in transit stay unacknowledged, even if other replicas have delivered their events.
+                cursor: cursor.min(self.end.max(*self.attempt_start.get_or_insert(cursor))),
                 attempt: self.attempt,
                 detail,
             },

@@ -287,7 +287,7 @@ impl Subscriber {
         self.position = Start::At(cursor);
         self.refusal_time = None;
         for source in &mut self.sources {
-            source.skip_to(cursor);
+            source.restart_at(cursor);
         }
         self.request_progress();
     }
@@ -445,7 +445,7 @@ impl Subscriber {
         let cursor = self.get_cursor();
         let mut has_repeated = false;
         for (id, source) in (0..).zip(&mut self.sources) {
-            if source.get_deadline() <= now {
+            while source.get_deadline() <= now {
                 has_repeated |= source.is_silent();
                 let request = source.create_request(self.topic, cursor, now);
                 send(ReplicaId(id), codec::encode(&(self.id, request)).into());

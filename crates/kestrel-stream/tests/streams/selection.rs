@@ -1,13 +1,13 @@
 //! A subscriber's choice of replicas, on a simulated clock, while replicas are distant, silent or lying.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ReplicaId, Timestamp};
 use kestrel_protocol::stream::{
-    Cursor, Page, PageEvent, Segment, SegmentContent, Start, StreamRequest, StreamResponse,
-    Subscriber, SubscriptionId, Topic,
+    Cursor, PAGE_BYTES, Page, PageEvent, Segment, SegmentContent, Start, StreamRequest,
+    StreamResponse, Subscriber, SubscriptionId, Topic, WINDOW_BYTES,
 };
 
 use crate::fixture::{Fixture, create_small_options, get_cursor};
@@ -49,6 +49,13 @@ struct Outcome {
     cursor_lag_ms: u64,
     timestamp_lag_ms: u64,
     has_reported_stall: bool,
+}
+
+fn create_range() -> StreamResponse {
+    StreamResponse::Range {
+        first: Cursor::GENESIS,
+        end: Cursor::GENESIS,
+    }
 }
 
 impl Scenario {
@@ -105,7 +112,7 @@ impl Scenario {
 
     fn run_subscriber(&self, mut subscriber: Subscriber) -> Outcome {
         let mut subscriptions = [None; 7];
-        let mut pages_in_flight = BTreeMap::new();
+        let mut responses_in_flight = BTreeMap::new();
         let mut outcome = Outcome::default();
         let mut timestamp = Timestamp(0);
         for time_ms in 1..=END_TIME_MS {
@@ -113,11 +120,13 @@ impl Scenario {
                 if let Some(subscription) = subscription
                     && let Some(page) = self.create_page(index, subscription, time_ms)
                 {
-                    pages_in_flight.insert((time_ms + self.delays_ms[index], index), page);
+                    responses_in_flight.insert(
+                        (time_ms + self.delays_ms[index], index),
+                        StreamResponse::Page(page),
+                    );
                 }
-                if let Some(page) = pages_in_flight.remove(&(time_ms, index)) {
-                    let response =
-                        codec::encode(&(subscriber.get_id(), StreamResponse::Page(page)));
+                if let Some(response) = responses_in_flight.remove(&(time_ms, index)) {
+                    let response = codec::encode(&(subscriber.get_id(), response));
                     subscriber.handle_response(ReplicaId(index as u16), &response);
                 }
             }
@@ -142,7 +151,13 @@ impl Scenario {
                             needs_answer: true,
                         })
                     }
-                    _ => None,
+                    StreamRequest::Unsubscribe { .. } => None,
+                    StreamRequest::GetRange(_) => {
+                        let index = replica.to_index();
+                        responses_in_flight
+                            .insert((time_ms + 1 + self.delays_ms[index], index), create_range());
+                        *subscription
+                    }
                 };
             });
         }
@@ -225,4 +240,73 @@ fn subscriber_reports_a_stall_if_its_route_reaches_only_two_replicas() {
         outcomes.iter().all(|outcome| outcome.has_reported_stall),
         "{outcomes:?}"
     );
+}
+
+#[test]
+fn slow_link_holds_at_most_one_window_of_each_replica() {
+    const WINDOW_PAGE_COUNT: u64 = (WINDOW_BYTES / PAGE_BYTES) as u64;
+    const PAGE_DURATION_MS: u64 = 26;
+    let mut subscriber = Fixture::new(create_small_options())
+        .create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
+    let create_page = |attempt, sequence| {
+        let cursor = get_cursor(sequence);
+        let event = codec::encode(&PageEvent {
+            cursor,
+            payload: &[0; PAGE_BYTES],
+        });
+        let segment = Segment {
+            first: cursor,
+            content: SegmentContent::Events(event.into()),
+        };
+        StreamResponse::Page(Page {
+            attempt,
+            start: cursor,
+            end: get_cursor(sequence + 1),
+            timestamp: Timestamp(0),
+            segments: vec![segment],
+            trace: None,
+        })
+    };
+    // For each replica, the attempt that it serves and its next batch.
+    let mut positions = [None; 7];
+    let mut link = VecDeque::new();
+
+    for step in 0..2000 {
+        if let Some((replica, response)) = link.pop_front() {
+            subscriber.handle_response(replica, &codec::encode(&(subscriber.get_id(), response)));
+        }
+        let now = Duration::from_millis(step * PAGE_DURATION_MS);
+        while subscriber.poll_update(now).unwrap().is_some() {}
+        subscriber.send_requests(now, |replica, request| {
+            match codec::decode(&request).unwrap() {
+                (
+                    SubscriptionId(_),
+                    StreamRequest::Subscribe {
+                        cursor, attempt, ..
+                    },
+                ) => {
+                    let end = cursor.sequence.0 + WINDOW_PAGE_COUNT;
+                    let start = match positions[replica.to_index()].replace((attempt, end)) {
+                        Some((previous, start)) if previous == attempt => start,
+                        _ => cursor.sequence.0,
+                    };
+                    link.extend(
+                        (start..end).map(|sequence| (replica, create_page(attempt, sequence))),
+                    );
+                }
+                (_, StreamRequest::GetRange(_)) => link.push_back((replica, create_range())),
+                (_, StreamRequest::Unsubscribe { .. }) => {}
+            }
+        });
+
+        let pages = link
+            .iter()
+            .filter(|(_, response)| matches!(response, StreamResponse::Page(_)));
+        let page_count = pages.count() as u64;
+        assert!(
+            page_count <= 8 * WINDOW_PAGE_COUNT,
+            "{page_count} pages are in transit"
+        );
+    }
+    assert!(subscriber.get_cursor() > Some(get_cursor(100)));
 }

@@ -209,6 +209,8 @@ fn send_request(
     arguments: &RequestArguments,
     create_operation: impl FnOnce(ClientOrderId) -> Operation,
 ) -> anyhow::Result<()> {
+    // `--max-age` includes the wait for the key's lock and for the session.
+    let start_time = SystemTime::UNIX_EPOCH.elapsed()?;
     let connection = resume_session(&arguments.session.client)?;
     let id = arguments
         .id
@@ -222,11 +224,11 @@ fn send_request(
         anyhow::Ok((file, path))
     });
     let receipt_file = receipt_file.transpose().context("nothing was sent")?;
-    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+
     let options = RequestOptions {
         expiry: arguments
             .max_age
-            .map(|age| Timestamp((now + age).as_micros() as u64)),
+            .map(|age| Timestamp((start_time + age).as_micros() as u64)),
         needs_receipt: receipt_file.is_some(),
         ..Default::default()
     };

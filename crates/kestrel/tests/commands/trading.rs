@@ -383,3 +383,51 @@ fn unread_listing_blocks_no_other_command_of_its_key() {
         assert!(other.0.wait().unwrap().success());
     }
 }
+
+#[test]
+fn max_age_includes_the_wait_for_the_session() {
+    let fixture = Fixture::create_cluster(4).start();
+    let key_lock = File::open(fixture.get_path("clients/client-0.key")).unwrap();
+    key_lock.lock().unwrap();
+    let mut order = fixture.spawn("order buy ACME 1 --price 1 --max-age 1", "order.log");
+    wait_until("the order has waited for 2 s", || {
+        fixture
+            .read_file("order.log")
+            .contains("waiting for another command")
+    });
+
+    key_lock.unlock().unwrap();
+
+    assert_eq!(order.0.wait().unwrap().code(), Some(1));
+    assert_contains(&fixture.read_file("order.log"), "expired");
+}
+
+#[test]
+fn closed_pipe_skips_no_approval() {
+    let fixture = Fixture::create_cluster(4).start();
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let mut command = fixture.create_command("firm approve halt FIRST LAST --firm 0");
+
+    assert!(command.stdout(closed_pipe).status().unwrap().success());
+
+    assert_contains(&fixture.run("firm approvals halt LAST --firm 0"), "1 of 3");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a command runs although it could not store an eviction")]
+fn known_issue_command_does_not_run_if_it_could_not_store_an_eviction() {
+    let fixture = Fixture::create_cluster(4).start();
+    let path = fixture.get_path("configurations");
+    std::os::unix::fs::symlink("missing/directory", &path).unwrap();
+
+    let output = fixture
+        .create_command("book ACME")
+        .env("XDG_STATE_HOME", path)
+        .output()
+        .unwrap();
+
+    assert!(
+        !output.status.success(),
+        "known issue: a command runs although it could not store an eviction"
+    );
+}

@@ -22,6 +22,9 @@ impl SessionTable {
     ) {
         let index = entry.session_index;
         let session = &mut self.sessions[index as usize];
+        if session.is_current(entry) && !matches!(outcome, Outcome::Refused(_)) {
+            session.confirmed_envelope = session.confirmed_envelope.max(evidence.envelope);
+        }
         let is_delivered = entry.number != Entry::CONTROL && entry.number < session.first_number;
         if !session.is_current(entry) || is_delivered {
             return;
