@@ -320,6 +320,12 @@ impl Acceptor {
             }
         }
 
+        if connection.is_deferred
+            && let ConnectionState::Authenticated(session) | ConnectionState::Started(session) =
+                &mut connection.state
+        {
+            session.record_deferral(now);
+        }
         input.drain(..offset);
         connection.input = input;
         self.connections.insert(id, connection);

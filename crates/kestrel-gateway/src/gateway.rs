@@ -262,7 +262,11 @@ impl<A: Application> Gateway<A> {
 
     fn record_connection_state(&mut self, id: SessionId, is_closed: bool) {
         // The next connection of the session may have logged on already.
-        if is_closed && !self.acceptor.is_logged_on(id) {
+        let was_logged_on = self
+            .store
+            .find_session(id)
+            .is_some_and(|session| session.is_logged_on);
+        if is_closed && was_logged_on && !self.acceptor.is_logged_on(id) {
             self.store.change_session(id).is_logged_on = false;
         }
         self.application.handle_connection_change(id);

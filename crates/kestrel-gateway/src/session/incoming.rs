@@ -3,7 +3,7 @@
 use super::message_type::{
     HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, SEQUENCE_RESET, TEST_REQUEST,
 };
-use super::sending_time::{get_seconds, is_sending_time_accurate};
+use super::sending_time::get_seconds;
 use super::{Gap, Phase, SessionCall};
 use crate::Application;
 use crate::message::{BEGIN_STRING, Fields, Message};
@@ -87,7 +87,7 @@ impl SessionCall<'_> {
         let original_seconds = get_seconds(message, tag::ORIG_SENDING_TIME);
         let violation = if !has_comp_ids {
             Violation::CompId
-        } else if !is_sending_time_accurate(message, self.now) {
+        } else if !self.session.accepts_sending_time(message, self.now) {
             Violation::SendingTime
         } else if is_duplicate && original_seconds.is_none() && number <= self.get_expected_number()
         {

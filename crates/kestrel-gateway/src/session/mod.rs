@@ -93,6 +93,8 @@ pub struct Session {
     dated_second: u64,
     /// When the schedule ends this connection.
     end_time: Option<Timestamp>,
+    /// The first and the last second of the wall clock in which the gateway has last held the input back.
+    deferral_seconds: Option<(u64, u64)>,
     heartbeat_interval: Duration,
     last_sent_time: Duration,
     last_received_time: Duration,
@@ -125,6 +127,7 @@ impl Session {
             logon_time: Timestamp(0),
             dated_second: 0,
             end_time: None,
+            deferral_seconds: None,
             heartbeat_interval: Duration::ZERO,
             last_sent_time: Duration::ZERO,
             last_received_time: Duration::ZERO,

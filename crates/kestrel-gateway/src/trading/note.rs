@@ -52,6 +52,7 @@ pub struct SessionNote {
     trader_hash: Option<u64>,
     /// The next higher session of the key that may hold a name. The lease's note has the first.
     pub next_session: Option<SessionId>,
+    pub is_drop_copy: bool,
 }
 
 impl SessionNote {
@@ -93,6 +94,7 @@ impl SessionNote {
             mass_cancel_end_position: counters.mass_cancel_end_position,
             trader_hash: counters.trader_hash,
             next_session,
+            is_drop_copy: counters.is_drop_copy,
             has_irreplaceable_messages: counters.has_missed_events
                 || counters.has_irreplaceable_messages(),
             predecessor: counters.predecessor,

@@ -8,8 +8,10 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::Authority;
 
+use crate::failover::TAKEOVER_DURATION;
 use crate::incomplete_history::discard_events;
 use crate::recovery::{BUY, CONFIRMATION_DURATION};
+use crate::revocation::set_drop_copy;
 use crate::world::{ALPHA, BETA, World};
 
 pub const COPY_CLIENT: ClientId = ClientId(1);
@@ -145,6 +147,42 @@ fn drop_copy_that_has_never_logged_on_is_told_of_missed_events() {
     world.start_gateway(COPY_HOST).unwrap();
     assert!(world.try_log_on(BETA, COPY_HOST, true));
     world.expect_message_of(BETA, "35=B|148=Execution reports may be missing");
+}
+
+#[test]
+fn removed_drop_copy_gets_its_copies_from_a_standby_that_has_refused_its_logon() {
+    let mut world = World::start();
+    start_drop_copy(&mut world);
+    let config = world.hosts[COPY_HOST].config.clone();
+    *world.add_host(COPY_CLIENT, "UNUSED") = config;
+    world.start_gateway(2).unwrap();
+    assert!(!world.try_log_on(BETA, 2, true));
+
+    let session = world.hosts[2].config.sessions.remove(BETA);
+    world.reload_sessions(2);
+    world.stop_gateway(COPY_HOST);
+    enter_untagged_order(&mut world, 1, 1);
+    world.run_for(TAKEOVER_DURATION);
+    world.hosts[2].config.sessions.push(session);
+    world.reload_sessions(2);
+    assert!(world.try_log_on(BETA, 2, true));
+    world.expect_message_of(BETA, "150=0|198=2-7-1");
+}
+
+#[test]
+fn id_that_is_reused_while_the_drop_copy_is_off_does_not_get_the_earlier_order_id() {
+    let mut world = World::start();
+    start_drop_copy(&mut world);
+    enter_untagged_order(&mut world, 1, 1);
+    let entry = world.expect_message_of(BETA, "150=0");
+    set_drop_copy(&mut world, COPY_CLIENT, false);
+    world.enter_other_order(Side::Buy, 1, 10);
+    enter_untagged_order(&mut world, 1, 1);
+    set_drop_copy(&mut world, COPY_CLIENT, true);
+    world.enter_other_order(Side::Buy, 1, 10);
+    (0..2).for_each(|_| _ = world.expect_message_of(BETA, "35=B"));
+    let fill = world.expect_message_of(BETA, "150=F|198=2-7-1");
+    assert_ne!(fill.get_value(37), entry.get_value(37));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_book::Side;
 
 use crate::day::{create_schedule, log_out};
-use crate::recovery::{BUY, CONFIRMATION_DURATION, start_with_orders};
+use crate::recovery::{BUY, CONFIRMATION_DURATION, restart_gateway, start_with_orders};
 use crate::resends::{NEXT_DAY, start_with_filled_order};
 use crate::world::{ALPHA, World};
 
@@ -124,4 +124,21 @@ fn standby_refuses_a_repeated_logon_as_soon_as_it_has_read_the_lease() {
 
     world.stop_gateway(0);
     assert!(world.try_log_on(ALPHA, 1, true));
+}
+
+#[test]
+fn request_that_waits_for_a_long_recovery_is_not_rejected_for_its_sending_time() {
+    let mut world = start_with_orders();
+    world.get_cluster().pace.event_percent = 0;
+    restart_gateway(&mut world);
+    world.log_on(ALPHA, false);
+    world.send_message("F 11=cancel|41=rest|55=X|54=1");
+    let sending_time = world.traders[ALPHA].now;
+    world.run_for(Duration::from_secs(130));
+    world.get_cluster().pace.event_percent = 100;
+    world.expect_message("150=4|11=cancel");
+
+    world.run_for(Duration::from_secs(130));
+    world.traders[ALPHA].now = sending_time;
+    world.send_message("0").expect_message("35=3|373=10");
 }

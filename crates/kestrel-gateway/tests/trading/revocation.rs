@@ -155,7 +155,7 @@ fn revoke_and_cancel(world: &mut World) {
     world.administer(FIRM, &codec::encode(&Operation::CancelClientOrders));
 }
 
-fn set_drop_copy(world: &mut World, client: ClientId, is_enabled: bool) {
+pub fn set_drop_copy(world: &mut World, client: ClientId, is_enabled: bool) {
     let operation = MarketOperation::SetDropCopy(is_enabled).encode();
     (world.get_cluster()).execute_operation((client, SessionId(0)), FIRM, &operation);
 }

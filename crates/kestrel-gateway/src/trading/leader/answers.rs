@@ -269,6 +269,13 @@ impl Leader {
 
         let is_moved = store.header.is_moved;
         let session = store.change_session(id);
+        if note.is_some_and(|note| note.is_drop_copy)
+            && self.channels[&id].config.is_none()
+            && !std::mem::replace(&mut session.counters.is_drop_copy, true)
+        {
+            self.drop_copy_ids.push(id);
+        }
+
         // A state that has just moved has no note under this key yet, or that of a standby which has started before it.
         let note = note.filter(|note| !(is_moved && note.is_unused));
         if note.is_some() || !is_moved {
