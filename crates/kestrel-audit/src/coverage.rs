@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use kestrel_book::{Book, Date};
+use kestrel_book::{Book, Date, PastPeriod};
 use kestrel_engine::Engine;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 
@@ -22,13 +22,12 @@ pub(crate) fn get_trading_date(engine: &Engine<Book>) -> Date {
 }
 
 /// The venue's time after one batch.
-#[derive(Clone, Copy)]
 pub(crate) struct Boundary {
     sequence: Sequence,
     timestamp: Timestamp,
     trading_date: Date,
-    /// No later day has had a trade.
-    opened_date_max: Date,
+    /// They contain this batch and all earlier ones. After a step back of the clocks, some are later than `timestamp`.
+    periods: Vec<PastPeriod>,
     /// The earliest day that has expiries in later batches.
     first_expiry_date: Option<Date>,
     closes_at: Timestamp,
@@ -44,7 +43,9 @@ impl Boundary {
             sequence: engine.get_point().sequence,
             timestamp: engine.get_timestamp(),
             trading_date,
-            opened_date_max: book.find_opened_date_max().unwrap_or(trading_date),
+            periods: book.list_past_periods().unwrap_or_else(|| {
+                vec![PastPeriod::from_end(trading_date, engine.get_timestamp())]
+            }),
             first_expiry_date: book.find_first_expiry_date(),
             closes_at: (book.get_market_status()).map_or(midnight, |status| status.closes_at),
         }
@@ -76,53 +77,83 @@ impl Coverage<'_> {
         if !has_table.contains(&true) {
             return Ok(());
         }
-        self.check_start(
-            replayer.row_boundary,
-            has_table,
-            rows.positions.get_first_date(),
-        )?;
-        self.check_end(Boundary::from_engine(&replayer.engine), has_table)
+        let position_dates = rows.positions.list_dates();
+        self.check_start(&replayer.row_boundary, has_table, &position_dates)?;
+
+        // A row of the positions states its day, as `--date` does.
+        let end = Boundary::from_engine(&replayer.engine);
+        let last_date = Some(end.trading_date).filter(|date| position_dates.contains(date));
+        self.check_end(&end, has_table, self.filter.trading_date.or(last_date))
     }
 
-    /// Fails if the batches through `start`, which have no rows, belong to the selected period, or to the trading day
-    /// of the first row of the positions.
+    /// Fails if the batches through `start`, which have no rows, belong to the selected period, or to one of
+    /// `position_dates`.
     fn check_start(
         &self,
-        start: Boundary,
+        start: &Boundary,
         has_table: [bool; TABLE_COUNT],
-        first_position_date: Option<Date>,
+        position_dates: &[Date],
     ) -> Result<()> {
         let filter = self.filter;
-        // Before the open, orders can be canceled or rejected, but nothing trades.
-        let has_closed_rows =
-            has_table[Table::Orders as usize] || has_table[Table::Cancellations as usize];
-        let lacks_trades = |date| date < start.trading_date || date <= start.opened_date_max;
-        let lacks_rows =
-            |date| lacks_trades(date) || (has_closed_rows && date == start.trading_date);
-        // Without a later trade, the positions of the selected day have no row at all.
-        let first_position_date = first_position_date.or(filter
-            .trading_date
-            .filter(|_| has_table[Table::Positions as usize]));
-        let is_incomplete = match filter.start_time {
-            Some(start_time) if start_time > start.timestamp => false,
-            _ if first_position_date.is_some_and(lacks_trades) => true,
-            _ if self.is_incremental => false,
-            start_time => filter.trading_date.map_or(start_time.is_some(), lacks_rows),
+        let periods = Vec::from_iter(start.periods.iter().filter(|period| {
+            filter
+                .start_time
+                .is_none_or(|time| time <= period.last_timestamp)
+                && filter
+                    .end_time
+                    .is_none_or(|time| period.first_timestamp < time)
+        }));
+        let Some(date_max) = periods.last().map(|period| period.last_date) else {
+            return Ok(());
         };
+
+        let find_period = |date| periods.iter().find(|period| period.contains_date(date));
+        // Before the open, orders can be canceled or rejected, but nothing trades.
+        let lacks_trades = |date| {
+            date < start.trading_date || find_period(date).is_some_and(|period| period.was_open)
+        };
+        // An order can expire on a day that has had no batch.
+        let lacks_rows = |date| {
+            lacks_trades(date)
+                || has_table[Table::Orders as usize] && find_period(date).is_some()
+                || has_table[Table::Cancellations as usize] && date <= date_max
+        };
+        // Without a later trade, the positions of the selected day have no row at all.
+        let selected_date = (filter.trading_date).filter(|_| has_table[Table::Positions as usize]);
+        let mut position_dates = position_dates.iter().copied().chain(selected_date);
+        let is_incomplete = position_dates.any(lacks_trades)
+            || !self.is_incremental
+                && (filter.trading_date).map_or(filter.start_time.is_some(), lacks_rows);
         if !is_incomplete || start.sequence == Sequence(0) {
             return Ok(());
         }
+
+        let later_times = periods.iter().map(|period| period.first_timestamp);
+        let clock_remedy = later_times
+            .filter(|time| *time > start.timestamp)
+            .min()
+            .map(|time| {
+                format!(
+                    "; --until {} omits the rows from clocks that were ahead",
+                    format_time(time)
+                )
+            });
         Err(AuditError::Refused(format!(
-            "the files would lack rows of the logs through {}, which reach trading day {}; give `kestrel audit extract` \
-             or `verify` those logs too, or select a later --date or --from",
+            "the files would lack rows of the logs through {}, which reach trading day {date_max}; give `kestrel audit \
+             extract` or `verify` those logs too, or select a later --date or --from{}",
             start.describe_batch(),
-            start.trading_date.max(start.opened_date_max)
+            clock_remedy.unwrap_or_default()
         )))
     }
 
-    /// Fails if the selected period continued after `end`, the last batch, and has ended by now.
-    fn check_end(&self, end: Boundary, has_table: [bool; TABLE_COUNT]) -> Result<()> {
-        let is_incomplete = match self.filter.trading_date {
+    /// Fails if the selected period of trading day `date` continued after `end`, the last batch, and has ended by now.
+    fn check_end(
+        &self,
+        end: &Boundary,
+        has_table: [bool; TABLE_COUNT],
+        date: Option<Date>,
+    ) -> Result<()> {
+        let is_incomplete = match date {
             Some(date) if date < end.trading_date => {
                 has_table[Table::Cancellations as usize]
                     && !self.is_incremental

@@ -46,7 +46,7 @@ pub enum AuditError {
     CsvMismatch {
         /// The CSV file.
         path: PathBuf,
-        /// The line of the first difference, from 1. Blank lines are not counted.
+        /// The line of the first difference, from 1.
         line: u64,
         /// The position of the expected row, or `None` if the logs have no further row.
         position: Option<Position>,

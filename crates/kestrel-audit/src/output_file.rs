@@ -71,6 +71,14 @@ pub(crate) fn resolve_target(path: &Path) -> io::Result<Option<PathBuf>> {
     }
 }
 
+pub(crate) fn resolve_standard_output(path: &Path) -> &Path {
+    if path == Path::new("-") {
+        Path::new("/dev/stdout")
+    } else {
+        path
+    }
+}
+
 fn get_directory(target: &Path) -> &Path {
     target
         .parent()

@@ -4,7 +4,7 @@
 //! `u32` length and an encoded [`Entry`]. The signatures inside are the only protection against alteration.
 
 use std::io::{self, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use kestrel_protocol::batch::{Batch, HistoryPoint};
@@ -159,6 +159,14 @@ pub(crate) struct EncodedEntry {
 }
 
 impl EncodedEntry {
+    /// Returns the first entry of a file that cannot be opened.
+    pub fn from_open_error(error: AuditError) -> Self {
+        Self {
+            offset: 0,
+            bytes: Err(io::Error::other(error).into()),
+        }
+    }
+
     /// Returns [`Entry::End`] only for the last entry of a file.
     pub fn decode(self) -> std::result::Result<Entry, EntryError> {
         let entry = self.bytes.and_then(|bytes| match codec::decode(&bytes)? {
@@ -175,7 +183,6 @@ fn is_end_marker(bytes: &[u8]) -> bool {
 }
 
 pub(crate) struct EntryReader {
-    pub path: PathBuf,
     pub version: FormatVersion,
     /// Bytes that have been consumed.
     offset: u64,
@@ -191,7 +198,6 @@ impl EntryReader {
     pub fn open(kind: &'static str, path: &Path, cluster: &Cluster) -> Result<Self> {
         let file = InputFile::open(path)?;
         let mut reader = Self {
-            path: path.to_owned(),
             version: FormatVersion::Initial,
             offset: 0,
             is_finished: false,

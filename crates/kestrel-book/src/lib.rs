@@ -67,8 +67,8 @@ pub use market::{
     BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, CLOCK_STEP_GRACE_US,
     CONTROLS_PER_FIRM_MAX, ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch,
     LEASE_TIMEOUT_MAX_US, MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
-    REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN, RuleChange,
-    SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules,
+    PastPeriod, REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN,
+    RuleChange, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules,
     compute_lease_timeout_min_us, compute_removal_budget,
 };
 pub use operation::{

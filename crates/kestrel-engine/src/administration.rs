@@ -175,6 +175,15 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
                 return Err(AdminError::WeakKey);
             }
         }
+        // Another firm's clients do not count, because a primary could register a pending key first.
+        if configuration.rules_version >= RulesVersion::V4 {
+            for client in clients.iter_own_clients(firm, ClientId(0)) {
+                let holder = &client.registration;
+                if holder.key.signing == key.signing || holder.key.exchange == key.exchange {
+                    return Err(AdminError::KeyAlreadyRegistered(holder.id));
+                }
+            }
+        }
 
         let index = self
             .state

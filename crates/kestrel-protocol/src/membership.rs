@@ -192,11 +192,14 @@ impl Cluster {
             }
         }
 
-        if self.get_membership(number).as_ref() == Some(&proof.membership) {
-            Ok(false)
-        } else {
-            Err(ChainError::Conflict(number))
+        if self.get_membership(number).as_ref() != Some(&proof.membership) {
+            return Err(ChainError::Conflict(number));
         }
+        // A file with this proof must also be valid for a party that does not know the configuration.
+        if self.get_configuration_proof(number).as_ref() != Some(proof) && !proof.is_valid(self) {
+            return Err(ChainError::InvalidProof(number));
+        }
+        Ok(false)
     }
 
     /// Returns whether the replica key of `replica` has changed in any known configuration after `number`.

@@ -1,6 +1,6 @@
 //! Operations and results of the book, as sentences.
 
-use kestrel_book::{Operation, OperationResult, SelfTradePrevention};
+use kestrel_book::{Operation, OperationResult, Replacement, SelfTradePrevention, TaggedOperation};
 
 use crate::output::format_count;
 
@@ -20,6 +20,11 @@ pub fn describe_operation(operation: &Operation) -> String {
             } else {
                 ""
             };
+            let lease = if order.needs_lease {
+                ", needs a lease"
+            } else {
+                ""
+            };
             let prevention = match order.self_trade_prevention {
                 SelfTradePrevention::Off => String::new(),
                 mode => format!(", {mode}"),
@@ -31,7 +36,7 @@ pub fn describe_operation(operation: &Operation) -> String {
                 order.symbol,
             );
             format!(
-                "order {id} ({side} {quantity} {symbol} at {price}, {}{post_only}{short_sale}{prevention})",
+                "order {id} ({side} {quantity} {symbol} at {price}, {}{post_only}{short_sale}{lease}{prevention})",
                 order.time_in_force
             )
         }
@@ -39,15 +44,35 @@ pub fn describe_operation(operation: &Operation) -> String {
             original_client_order_id,
             ..
         } => format!("cancel of order {original_client_order_id}"),
-        Operation::Replace(replacement) => format!(
-            "order {} (replaces order {} with {} at {})",
-            replacement.client_order_id,
-            replacement.original_client_order_id,
-            replacement.quantity,
-            replacement.price
-        ),
+        Operation::Replace(replacement) => describe_replacement(replacement, ""),
         _ => format!("{operation:?}"),
     }
+}
+
+/// Omits the tag and the term.
+pub fn describe_tagged_operation(tagged: &TaggedOperation) -> String {
+    match (&tagged.operation, tagged.replaces_as_post_only) {
+        (Operation::Replace(replacement), true) => describe_replacement(replacement, ", post-only"),
+        (Operation::Replace(replacement), false) => {
+            describe_replacement(replacement, ", not post-only")
+        }
+        (operation, _) => describe_operation(operation),
+    }
+}
+
+fn describe_replacement(replacement: &Replacement, suffix: &str) -> String {
+    let fills = if replacement.includes_fills {
+        " including its fills"
+    } else {
+        ""
+    };
+    format!(
+        "order {} (replaces order {} with {}{fills} at {}{suffix})",
+        replacement.client_order_id,
+        replacement.original_client_order_id,
+        replacement.quantity,
+        replacement.price
+    )
 }
 
 pub fn describe_result(result: &OperationResult) -> String {

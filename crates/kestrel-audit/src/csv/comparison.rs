@@ -15,6 +15,7 @@ use kestrel_protocol::ids::Position;
 use super::columns::{Column, Content, Table};
 use super::field_comparison::{describe_difference, is_equivalent, quote_text};
 use super::fields::ENCRYPTED_LABEL;
+use super::line_endings::LineFeedReader;
 use crate::error::{AuditError, Result};
 use crate::input_file::InputFile;
 
@@ -24,7 +25,7 @@ const ROW_BYTES_MAX: u64 = 1 << 20;
 const POSITION_COLUMN: &str = "position";
 
 /// The bytes that an exact comparison has put back, and then the remainder of the file as UTF-8.
-type Source = Chain<Cursor<Vec<u8>>, DecodeReaderBytes<InputFile, Vec<u8>>>;
+type Source = Chain<Cursor<Vec<u8>>, LineFeedReader<DecodeReaderBytes<InputFile, Vec<u8>>>>;
 
 /// A column of the export that the file has.
 struct FoundColumn {
@@ -47,6 +48,10 @@ pub(crate) struct CsvComparison {
     actual: ByteRecord,
     /// The rows that have matched.
     row_count: u64,
+    /// The lines that were compared without `reader`.
+    exact_line_count: u64,
+    /// The line on which the latest row begins, from 1. At the end of the file, it is the line after that.
+    line: u64,
     /// The matched rows with a label that is encrypted either in the file or in the log's row.
     pub unchecked_label_row_count: u64,
 }
@@ -121,10 +126,11 @@ fn find_columns(
 impl CsvComparison {
     /// Opens `path`, whose first row must name the columns of `table`, in any order, and no others.
     pub fn open(path: &Path, table: Table) -> Result<Self> {
-        let mut file = DecodeReaderBytesBuilder::new()
+        let file = DecodeReaderBytesBuilder::new()
             .utf8_passthru(true)
             .strip_bom(true)
             .build(InputFile::open(path)?);
+        let mut file = LineFeedReader::new(file);
         let header = table.format_header();
         let mut prefix = Vec::new();
         read_bytes(&mut file, header.len(), &mut prefix)
@@ -153,6 +159,8 @@ impl CsvComparison {
                 .map(|column| column.name)
                 .collect(),
             row_count: 0,
+            exact_line_count: is_exact.into(),
+            line: is_exact.into(),
             unchecked_label_row_count: 0,
         };
 
@@ -170,8 +178,7 @@ impl CsvComparison {
 
     /// Checks that the file's next rows are the `row_count` rows of `expected_text`.
     pub fn compare_rows(&mut self, expected_text: &[u8], row_count: u64) -> Result<()> {
-        if self.is_exact && self.match_bytes(expected_text)? {
-            self.row_count += row_count;
+        if self.is_exact && self.match_bytes(expected_text, row_count)? {
             return Ok(());
         }
 
@@ -205,7 +212,7 @@ impl CsvComparison {
     }
 
     /// Consumes `expected` if the file continues with it. Otherwise it consumes nothing, and ends the exact comparison.
-    fn match_bytes(&mut self, expected: &[u8]) -> Result<bool> {
+    fn match_bytes(&mut self, expected: &[u8], row_count: u64) -> Result<bool> {
         let (unread, file) = self.reader.get_mut().get_mut().get_mut();
         let buffer = unread.get_mut();
         read_bytes(file, expected.len(), buffer)
@@ -213,6 +220,9 @@ impl CsvComparison {
         self.is_exact = buffer == expected;
         if self.is_exact {
             buffer.clear();
+            self.row_count += row_count;
+            self.exact_line_count += row_count;
+            self.line = self.exact_line_count;
         }
         Ok(self.is_exact)
     }
@@ -225,13 +235,26 @@ impl CsvComparison {
             let has_row =
                 result.map_err(|error| AuditError::wrap_io("read", &self.path)(error.into()))?;
             if self.reader.get_ref().limit() == 0 {
+                self.line = self.find_first_line();
                 let difference = format!("is longer than {ROW_BYTES_MAX} bytes");
                 return Err(self.report_mismatch(None, difference));
             }
-            if !has_row || !is_blank(self.actual.as_slice()) {
-                return Ok(has_row);
+            if !has_row {
+                self.line += 1;
+                return Ok(false);
+            }
+            if !is_blank(self.actual.as_slice()) {
+                // The reader has also counted the line feed that ends the row, unless a quote is left open.
+                self.line = (self.find_first_line() - 1).max(self.line + 1);
+                return Ok(true);
             }
         }
+    }
+
+    /// Returns the reader's line in the file, less the line feeds within the fields of `actual`.
+    fn find_first_line(&self) -> u64 {
+        let line_feeds = self.actual.as_slice().iter().filter(|byte| **byte == b'\n');
+        self.exact_line_count + self.reader.position().line() - line_feeds.count() as u64
     }
 
     /// Replaces the labels of each party in `expected` by those in `actual`, if exactly one of the two rows has them
@@ -291,12 +314,11 @@ impl CsvComparison {
         AuditError::from_invalid_file(self.table.get_kind(), &self.path, reason)
     }
 
-    /// Reports the row after those that have matched.
+    /// Reports the latest row.
     fn report_mismatch(&self, position: Option<Position>, difference: String) -> AuditError {
-        const FIRST_ROW_LINE: u64 = 2;
         AuditError::CsvMismatch {
             path: self.path.clone(),
-            line: FIRST_ROW_LINE + self.row_count,
+            line: self.line,
             position,
             difference,
         }

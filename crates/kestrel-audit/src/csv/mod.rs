@@ -5,6 +5,7 @@ mod comparison;
 mod field_comparison;
 mod fields;
 mod format;
+mod line_endings;
 mod positions;
 mod sink;
 

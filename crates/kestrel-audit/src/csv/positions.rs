@@ -143,8 +143,10 @@ impl Positions {
         Ok(())
     }
 
-    pub fn get_first_date(&self) -> Option<Date> {
-        self.0.keys().next().map(|key| key.trading_date)
+    pub fn list_dates(&self) -> Vec<Date> {
+        let mut dates = Vec::from_iter(self.0.keys().map(|key| key.trading_date));
+        dates.dedup();
+        dates
     }
 
     /// Returns the lines, whose fields follow `POSITION_COLUMNS`, and the [`LabelShare`] of each.

@@ -100,8 +100,18 @@ impl RowSink for CsvWriter {
     }
 
     fn finish_files(self) -> Result<()> {
-        let mut files = self.sync_files()?.into_iter();
-        files.try_for_each(SyncedFile::publish_content)
+        let mut published_paths = Vec::new();
+        for file in self.sync_files()? {
+            let target = file.find_target().map(|(path, _)| path.to_owned());
+            if let Err(error) = file.publish_content() {
+                published_paths
+                    .iter()
+                    .for_each(|path| _ = std::fs::remove_file(path));
+                return Err(error);
+            }
+            published_paths.extend(target);
+        }
+        Ok(())
     }
 }
 

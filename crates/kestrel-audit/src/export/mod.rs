@@ -21,13 +21,14 @@ use kestrel_storage::{Disk, FinalReader, RealDisk, StorageError, StorageOptions,
 use self::marker::{ExportState, ExportedRange, Marker};
 pub use self::prune::PruneScope;
 pub use self::targets::ExportTargets;
+use self::targets::check_signed_streams;
 pub(crate) use self::targets::{check_targets, has_content};
 use self::writer::HistoryWriter;
 use crate::coverage::Coverage;
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
 use crate::notice::Notice;
-use crate::output_file::{SyncedFile, resolve_target};
+use crate::output_file::{SyncedFile, resolve_standard_output, resolve_target};
 use crate::rows::RowCounts;
 use crate::signed_file::{Entry, EntryWriter, FormatVersion};
 
@@ -124,14 +125,6 @@ fn wait_for_reader(
     }
 }
 
-fn resolve_standard_output(path: &Path) -> &Path {
-    if path == Path::new("-") {
-        Path::new("/dev/stdout")
-    } else {
-        path
-    }
-}
-
 impl ReplicaRecord {
     /// Names the record of `replica` in `directory`, without accessing it.
     pub fn new(directory: &ClusterDirectory, cluster: Arc<Cluster>, replica: ReplicaId) -> Self {
@@ -158,6 +151,7 @@ impl ReplicaRecord {
         let targets = &options.targets;
         let mut report = ExportReport::default();
         check_targets(targets.iter_paths(), Some(&self.data_directory))?;
+        check_signed_streams(targets)?;
         if !options.can_overwrite {
             self.check_signed_targets(targets)?;
         }

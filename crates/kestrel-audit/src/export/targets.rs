@@ -1,6 +1,7 @@
 //! Refuses export targets whose replacement could lose something.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use kestrel_protocol::ids::Sequence;
@@ -9,7 +10,7 @@ use super::ReplicaRecord;
 use crate::csv::CsvTargets;
 use crate::error::{AuditError, Result};
 use crate::log_range::read_log_range;
-use crate::output_file::resolve_target;
+use crate::output_file::{resolve_standard_output, resolve_target};
 use crate::signed_file::{is_evidence_file, is_signed_log};
 
 /// The files of one export. `-` is standard output.
@@ -106,14 +107,41 @@ pub(crate) fn has_content(path: &Path) -> bool {
         .is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
 }
 
-/// Fails if two of `paths` name one file, or if one would replace a key, a configuration or a replica's data.
+/// Returns the device and the inode of the file or pipe at `path`. A character device, such as a terminal, stores nothing.
+fn find_file_id(path: &Path) -> Option<(u64, u64)> {
+    let metadata = resolve_standard_output(path).metadata().ok()?;
+    (!metadata.file_type().is_char_device()).then(|| (metadata.dev(), metadata.ino()))
+}
+
+fn check_standard_error(path: &Path) -> Result<()> {
+    if find_file_id(path).is_some_and(|id| Some(id) == find_file_id(Path::new("/dev/stderr"))) {
+        return Err(AuditError::Refused(format!(
+            "the target {} also receives standard error, whose messages would corrupt it; redirect that elsewhere",
+            path.display()
+        )));
+    }
+    Ok(())
+}
+
+/// Fails if a signed file shares a pipe with standard error. CSV rows may, as for a pager.
+pub(super) fn check_signed_streams(targets: &ExportTargets) -> Result<()> {
+    let mut paths = targets.log.iter().chain(&targets.evidence);
+    paths.try_for_each(|path| check_standard_error(path))
+}
+
+/// Fails if two of `paths` name one file, if standard error is redirected to one, or if one would replace a key, a
+/// configuration or a replica's data.
 pub(crate) fn check_targets<'a>(
     paths: impl Iterator<Item = &'a Path>,
     data_directory: Option<&Path>,
 ) -> Result<()> {
     let data_directory = data_directory.and_then(|directory| directory.canonicalize().ok());
     let mut resolved_paths = BTreeSet::new();
+    let mut file_ids = BTreeSet::new();
     for path in paths {
+        if resolve_standard_output(path).is_file() {
+            check_standard_error(path)?;
+        }
         let resolved = resolve_target(path).map_err(AuditError::wrap_io("create", path))?;
         let resolved = resolved.unwrap_or_else(|| path.to_owned());
         let extension = resolved.extension().unwrap_or_default();
@@ -127,7 +155,9 @@ pub(crate) fn check_targets<'a>(
                 path.display()
             )));
         }
-        if !resolved_paths.insert(resolved) {
+        if !resolved_paths.insert(resolved)
+            || find_file_id(path).is_some_and(|id| !file_ids.insert(id))
+        {
             return Err(AuditError::Refused(format!(
                 "the outputs must name different files, and two name {}",
                 path.display()

@@ -1,44 +1,106 @@
 //! Compares the rows of a verification with the CSV files of an export.
 
 use std::cell::Cell;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
+use std::path::{Path, PathBuf};
 
 use super::LogInputs;
 use crate::csv::{CsvComparison, LabelShare, RowSink, TABLE_COUNT, Table};
 use crate::error::{AuditError, Result};
 
+struct CsvFile {
+    path: PathBuf,
+    table: Table,
+    has_trading_date: bool,
+    /// A regular file holds no buffer or descriptor until its turn. A pipe cannot be opened twice.
+    comparison: Option<Box<CsvComparison>>,
+}
+
+impl CsvFile {
+    /// Checks the header, so that a wrong argument fails before any long work.
+    fn open(path: &Path, table: Table) -> Result<Self> {
+        let comparison = Box::new(CsvComparison::open(path, table)?);
+        Ok(Self {
+            path: path.to_owned(),
+            table,
+            has_trading_date: comparison.has_column("trading_date"),
+            comparison: (!path.is_file()).then_some(comparison),
+        })
+    }
+
+    fn open_comparison(&mut self) -> Result<&mut CsvComparison> {
+        let comparison = match self.comparison.take() {
+            Some(comparison) => comparison,
+            None => Box::new(CsvComparison::open(&self.path, self.table)?),
+        };
+        Ok(self.comparison.insert(comparison))
+    }
+}
+
 pub(super) struct CsvFiles<'a> {
-    /// The files of each [`Table`]: none, one for all logs, or one per log.
-    tables: [Vec<CsvComparison>; TABLE_COUNT],
-    /// Receives the sum over all files at the end.
+    /// The unfinished files of each [`Table`], by the index of the last log whose rows they hold. `None` stands for a
+    /// file that is compared with its own log alone.
+    tables: [BTreeMap<usize, Option<CsvFile>>; TABLE_COUNT],
+    /// Each finished file adds its count.
     unchecked_label_row_count: &'a Cell<u64>,
 }
 
-fn open_series(paths: &[PathBuf], table: Table, log_count: usize) -> Result<Vec<CsvComparison>> {
-    if paths.len() > 1 && paths.len() != log_count {
-        return Err(AuditError::Refused(format!(
-            "there are {} {}s; expected one, or one for each of the {log_count} logs",
-            paths.len(),
-            table.get_kind()
-        )));
-    }
-    let files = paths.iter().map(|path| CsvComparison::open(path, table));
-    files.collect()
-}
-
 impl<'a> CsvFiles<'a> {
-    pub fn open(inputs: &LogInputs, unchecked_label_row_count: &'a Cell<u64>) -> Result<Self> {
+    /// Skips the files that belong to only one log, if its index is in `skipped_indexes`.
+    pub fn open(
+        inputs: &LogInputs,
+        skipped_indexes: &BTreeSet<usize>,
+        unchecked_label_row_count: &'a Cell<u64>,
+    ) -> Result<Self> {
         let log_count = inputs.logs.len();
+        let open_series = |paths: &[PathBuf], table: Table| {
+            if let [path] = paths {
+                return Ok([(usize::MAX, Some(CsvFile::open(path, table)?))].into());
+            }
+            if !paths.is_empty() && paths.len() != log_count {
+                return Err(AuditError::Refused(format!(
+                    "there are {} {}s; expected one, or one for each of the {log_count} logs",
+                    paths.len(),
+                    table.get_kind()
+                )));
+            }
+            let files = paths.iter().enumerate().map(|(index, path)| {
+                let file = (!skipped_indexes.contains(&index)).then(|| CsvFile::open(path, table));
+                Ok((index, file.transpose()?))
+            });
+            files.collect()
+        };
         let tables = [
-            open_series(&inputs.orders, Table::Orders, log_count)?,
-            open_series(&inputs.trades, Table::Trades, log_count)?,
-            open_series(&inputs.cancellations, Table::Cancellations, log_count)?,
-            open_series(inputs.positions.as_slice(), Table::Positions, log_count)?,
+            open_series(&inputs.orders, Table::Orders)?,
+            open_series(&inputs.trades, Table::Trades)?,
+            open_series(&inputs.cancellations, Table::Cancellations)?,
+            open_series(inputs.positions.as_slice(), Table::Positions)?,
         ];
         Ok(Self {
             tables,
             unchecked_label_row_count,
         })
+    }
+
+    /// Checks the end of each file of `table` whose key is in `indexes`, and closes it.
+    fn close_files(&mut self, table: Table, indexes: impl RangeBounds<usize>) -> Result<()> {
+        let files = self.tables[table as usize].extract_if(indexes, |_, _| true);
+        for mut file in files.filter_map(|(_, file)| file) {
+            let comparison = file.open_comparison()?;
+            comparison.check_end()?;
+            self.unchecked_label_row_count
+                .update(|count| count + comparison.unchecked_label_row_count);
+        }
+        Ok(())
+    }
+
+    /// Returns the first unfinished file of `table`, unless that is skipped.
+    fn open_current_file(&mut self, table: Table) -> Result<Option<&mut CsvComparison>> {
+        let file = self.tables[table as usize].values_mut().next();
+        file.and_then(Option::as_mut)
+            .map(CsvFile::open_comparison)
+            .transpose()
     }
 }
 
@@ -50,13 +112,12 @@ impl RowSink for CsvFiles<'_> {
     }
 
     fn has_undated_cancellations(&self, file_index: usize) -> bool {
-        let files = &self.tables[Table::Cancellations as usize];
-        let file = files.get(file_index).or(files.first());
-        file.is_some_and(|file| !file.has_column("trading_date"))
+        let mut files = self.tables[Table::Cancellations as usize].range(file_index..);
+        matches!(files.next(), Some((_, Some(file))) if !file.has_trading_date)
     }
 
     fn accept_positions(&mut self, text: &[u8], label_shares: Vec<LabelShare>) -> Result<()> {
-        let file = self.tables[Table::Positions as usize].first_mut();
+        let file = self.open_current_file(Table::Positions)?;
         file.map_or(Ok(()), |file| file.compare_positions(text, &label_shares))
     }
 
@@ -67,21 +128,12 @@ impl RowSink for CsvFiles<'_> {
         text: &[u8],
         row_count: u64,
     ) -> Result<()> {
-        let files = &mut self.tables[table as usize];
-        let index = if files.len() == 1 { 0 } else { file_index };
-        let file = files.get_mut(index);
+        self.close_files(table, ..file_index)?;
+        let file = self.open_current_file(table)?;
         file.map_or(Ok(()), |file| file.compare_rows(text, row_count))
     }
 
     fn finish_files(mut self) -> Result<()> {
-        let counts = self
-            .tables
-            .iter()
-            .flatten()
-            .map(|file| file.unchecked_label_row_count);
-        self.unchecked_label_row_count.set(counts.sum());
-
-        let mut files = self.tables.iter_mut().flatten();
-        files.try_for_each(CsvComparison::check_end)
+        (Table::ALL.into_iter()).try_for_each(|table| self.close_files(table, ..))
     }
 }

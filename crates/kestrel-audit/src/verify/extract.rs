@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::{RulesVersion, Timestamp};
+use kestrel_protocol::ids::Timestamp;
 
-use super::{LogInputs, LogReport, replay_logs};
+use super::{LogInputs, LogReport, ReplayPurpose, replay_logs, sort_logs};
 use crate::csv::{CsvTargets, CsvWriter};
 use crate::error::{AuditError, Result};
 use crate::export::{check_targets, has_content};
@@ -40,19 +40,19 @@ pub struct ExtractOptions {
 ///
 /// # std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released-samples"))?;
 /// # let directory = tempfile::tempdir()?;
-/// # let positions_path = directory.path().join("positions.csv");
+/// # let trades_path = directory.path().join("trades.csv");
 /// let cluster = ClusterConfig::load("cluster.toml".as_ref())?.cluster;
 /// let options = ExtractOptions {
 ///     logs: vec!["day.log".into()],
 ///     targets: CsvTargets {
-///         positions: Some(positions_path.clone()),
+///         trades: Some(trades_path.clone()),
 ///         ..CsvTargets::default()
 ///     },
 ///     ..ExtractOptions::default()
 /// };
 /// let report = extract_rows(&cluster, &options, |_| {})?;
-/// let line_count = std::fs::read_to_string(positions_path)?.lines().count();
-/// assert_eq!(line_count as u64, 1 + report.counts.position_count);
+/// let line_count = std::fs::read_to_string(trades_path)?.lines().count();
+/// assert_eq!(line_count as u64, 1 + report.counts.trade_count);
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub fn extract_rows(
@@ -86,12 +86,12 @@ pub fn extract_rows(
         now: options.now,
         ..LogInputs::default()
     };
-    let open_sink = |_: &LogInputs| CsvWriter::create(&options.targets);
+    let open_sink = || CsvWriter::create(&options.targets);
     replay_logs(
         cluster,
-        &inputs,
+        &sort_logs(cluster, &inputs),
         open_sink,
-        RulesVersion::INITIAL,
+        ReplayPurpose::Extract,
         &mut [],
         observer,
     )

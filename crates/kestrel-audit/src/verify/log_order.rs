@@ -2,9 +2,11 @@
 //!
 //! Nothing is verified here. A file that misstates its range fails the verification.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::ids::Sequence;
 
 use super::LogInputs;
 use crate::log_range::read_log_range;
@@ -36,4 +38,40 @@ pub(super) fn sort_logs(cluster: &Cluster, inputs: &LogInputs) -> LogInputs {
         cancellations: reorder_paths(&inputs.cancellations),
         ..inputs.clone()
     }
+}
+
+/// Returns, by index, each log of the sorted `inputs` whose own CSV files repeat rows of an earlier log, with those
+/// files. With a state file, the CSV files hold only the rows that their logs add.
+pub(super) fn list_overlapping_exports(
+    cluster: &Cluster,
+    inputs: &LogInputs,
+) -> BTreeMap<usize, LogInputs> {
+    let mut exports = BTreeMap::new();
+    let tables = [&inputs.orders, &inputs.trades, &inputs.cancellations];
+    if inputs.state.is_some() || tables.iter().all(|paths| paths.len() < 2) {
+        return exports;
+    }
+
+    let mut covered_sequence = Sequence(0);
+    for (index, path) in inputs.logs.iter().enumerate() {
+        let Some(range) = read_log_range(cluster, path) else {
+            continue;
+        };
+        if range.row_start < covered_sequence {
+            let [orders, trades, cancellations] =
+                tables.map(|paths| Vec::from_iter(paths.get(index).cloned()));
+            let export = LogInputs {
+                logs: vec![path.clone()],
+                orders,
+                trades,
+                cancellations,
+                filter: inputs.filter.clone(),
+                thread_count: inputs.thread_count,
+                ..LogInputs::default()
+            };
+            exports.insert(index, export);
+        }
+        covered_sequence = covered_sequence.max(range.end.map_or(Sequence(0), |end| end.sequence));
+    }
+    exports
 }

@@ -23,7 +23,7 @@ mod series;
 mod state;
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,7 +39,7 @@ pub use self::envelopes::{EnvelopeFault, InvalidEnvelope};
 pub use self::evidence::verify_evidence;
 pub use self::extract::{ExtractOptions, extract_rows};
 use self::log_files::LogFiles;
-use self::log_order::sort_logs;
+use self::log_order::{list_overlapping_exports, sort_logs};
 pub use self::receipt::{
     OperationEvidence, ReceiptOutcome, ReceiptReport, read_receipt, verify_receipt,
 };
@@ -62,7 +62,8 @@ use crate::rows::{RowCounts, RowDecoder};
 pub struct LogInputs {
     /// Signed logs, in any order. They may overlap, and must leave no gap.
     pub logs: Vec<PathBuf>,
-    /// No file, one with the requests of all logs, or one per log with the requests that this log adds.
+    /// No file, one with the requests of all logs, or one per log as its export wrote it. With `state`, each holds only the
+    /// requests that its log adds.
     pub orders: Vec<PathBuf>,
     /// CSV files of trades, which are compared like `orders`.
     pub trades: Vec<PathBuf>,
@@ -136,6 +137,8 @@ pub struct LogReport {
     pub earlier_invalid_envelope_count: u64,
     /// The rows of the CSV files whose labels were not compared, because their writer or this call lacked a label key.
     pub unchecked_label_row_count: u64,
+    /// The logs whose own CSV files begin before the end of an earlier log's. `counts` has each row once.
+    pub overlapping_export_count: u64,
 }
 
 /// The output of the parallel stage.
@@ -218,6 +221,7 @@ impl<S: RowSink> RowChecker<S> {
             proof_count: results.proof_count,
             invalid_envelope_count: self.invalid_envelope_count,
             unchecked_label_row_count: 0,
+            overlapping_export_count: 0,
             earlier_invalid_envelope_count: earlier
                 .map_or(0, |header| header.invalid_envelope_count),
         })
@@ -255,31 +259,53 @@ pub fn verify_logs(
     receipts: &mut [ReceiptReport],
     observer: impl FnMut(Notice),
 ) -> Result<LogReport> {
+    let inputs = &sort_logs(cluster, inputs);
+    let overlapping_exports = list_overlapping_exports(cluster, inputs);
+    let skipped_indexes = overlapping_exports.keys().copied().collect();
     let unchecked_count = Cell::new(0);
+    let open_sink = || CsvFiles::open(inputs, &skipped_indexes, &unchecked_count);
     let mut report = replay_logs(
         cluster,
         inputs,
-        |inputs| CsvFiles::open(inputs, &unchecked_count),
-        // Earlier releases wrote files of a part of a day, which must still verify.
-        RulesVersion::V4,
+        open_sink,
+        ReplayPurpose::Verify,
         receipts,
         observer,
     )?;
+
+    for export in overlapping_exports.values() {
+        let open_sink = || CsvFiles::open(export, &BTreeSet::new(), &unchecked_count);
+        replay_logs(
+            cluster,
+            export,
+            open_sink,
+            ReplayPurpose::CompareOverlap,
+            &mut [],
+            |_| {},
+        )?;
+    }
+    report.overlapping_export_count = overlapping_exports.len() as u64;
     report.unchecked_label_row_count = unchecked_count.get();
     Ok(report)
 }
 
-/// Verifies `inputs.logs`, and passes their rows to the result of `open_sink`. The rows must cover their period if the
-/// history reaches the rules `coverage_version_min`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReplayPurpose {
+    Extract,
+    Verify,
+    /// Compares the CSV files of one log of a verified series, which has confirmed that log's end and the coverage.
+    CompareOverlap,
+}
+
+/// Verifies the sorted `inputs.logs`, and passes their rows to the result of `open_sink`.
 fn replay_logs<S: RowSink>(
     cluster: &Arc<Cluster>,
     inputs: &LogInputs,
-    open_sink: impl FnOnce(&LogInputs) -> Result<S>,
-    coverage_version_min: RulesVersion,
+    open_sink: impl FnOnce() -> Result<S>,
+    purpose: ReplayPurpose,
     receipts: &mut [ReceiptReport],
     mut observer: impl FnMut(Notice),
 ) -> Result<LogReport> {
-    let inputs = &sort_logs(cluster, inputs);
     let state_path = inputs.state.as_deref();
     let state = state_path
         .map(|path| read_state(cluster, path))
@@ -291,10 +317,9 @@ fn replay_logs<S: RowSink>(
     };
 
     let covered = earlier.map(|_| replayer.engine.get_point());
-    let files = LogFiles::open(cluster, &inputs.logs)?;
-    let headers: VecDeque<_> = files.iter_headers(cluster).collect();
+    let (files, headers) = LogFiles::open(cluster, &inputs.logs)?;
     let mut rows = RowChecker {
-        rows: RowCollector::new(open_sink(inputs)?),
+        rows: RowCollector::new(open_sink()?),
         total_bytes: headers.iter().map(|header| header.file_bytes).sum(),
         envelope_count: 0,
         invalid_envelope_count: 0,
@@ -311,7 +336,7 @@ fn replay_logs<S: RowSink>(
 
     thread::scope(|scope| {
         let thread_count = count_threads(inputs.thread_count);
-        let entries = files.spawn_decoders(scope, thread_count);
+        let entries = files.spawn_decoders(scope, cluster, thread_count);
         let mut proven = spawn_stage(
             scope,
             "audit-chain",
@@ -327,8 +352,19 @@ fn replay_logs<S: RowSink>(
         spawn_parallel_stage(scope, "audit-check", thread_count, replayed, check)
             .try_for_each(|checked| rows.handle_checked(checked?, &mut observer))
     })?;
-    results.check_outer_proofs()?;
-    if results.replayer.engine.get_configuration().rules_version >= coverage_version_min {
+    if purpose != ReplayPurpose::CompareOverlap {
+        results.check_end_proof()?;
+    }
+    results.check_start_proof()?;
+    let needs_coverage = match purpose {
+        ReplayPurpose::Extract => true,
+        // Earlier releases wrote files of a part of a day, which must still verify.
+        ReplayPurpose::Verify => {
+            results.replayer.engine.get_configuration().rules_version >= RulesVersion::V4
+        }
+        ReplayPurpose::CompareOverlap => false,
+    };
+    if needs_coverage {
         let coverage = Coverage {
             filter: &inputs.filter,
             is_incremental: S::CAN_HOLD_SERIES && inputs.has_incremental_rows(results.is_continued),

@@ -214,9 +214,8 @@ impl ResultChecker {
             && is_chain_replayed()
     }
 
-    /// Fails if evicted keys can have forged the first state or the last batches. Call it after all logs have added
-    /// their configurations.
-    pub fn check_outer_proofs(&self) -> Result<()> {
+    /// Fails if evicted keys can have forged the last batches. Call it after all logs have added their configurations.
+    pub fn check_end_proof(&self) -> Result<()> {
         if self.end_proof.as_ref().is_some_and(|proof| {
             !(self.is_proof_credible(proof) && proof.has_only_current_signers(&self.cluster))
         }) {
@@ -228,6 +227,11 @@ impl ResultChecker {
             let path = self.paths.last().expect("a file precedes its batches");
             return Err(AuditError::from_invalid_file(LOG_KIND, path, reason));
         }
+        Ok(())
+    }
+
+    /// Like [`Self::check_end_proof`], for the first state.
+    pub fn check_start_proof(&self) -> Result<()> {
         if self
             .start_proof
             .as_ref()

@@ -209,3 +209,44 @@ fn verify_refuses_positions_from_logs_that_begin_within_their_day() {
     inputs.positions = Some(venue.get_path("positions"));
     assert_error(venue.verify_inputs(&inputs), "the logs through batch 4 ");
 }
+
+#[test]
+fn positions_without_a_date_are_refused_if_the_logs_stop_within_a_past_day() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    venue.export_history("first", true);
+    let extract = |venue: &Venue, logs| extract_positions(venue, logs, RowFilter::default());
+    assert_eq!(extract(&venue, "first.log").unwrap(), ["-1000", "1000"]);
+
+    venue.append_trade();
+    approach_close(&mut venue);
+    venue.append_batch(Vec::new());
+    venue.export_history("second", true);
+    venue.timestamp = parse_timestamp("2027-01-20T00:00:00Z").unwrap();
+    assert_error(extract(&venue, "first.log"), "the logs after batch 2 ");
+    assert_eq!(
+        extract(&venue, "first.log second.log").unwrap(),
+        ["-2000", "2000"]
+    );
+}
+
+#[test]
+fn extract_that_cannot_write_or_name_its_last_file_leaves_no_file() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    venue.export_history("day", false);
+    let mut options = ExtractOptions {
+        logs: venue.list_paths("day.log"),
+        ..ExtractOptions::default()
+    };
+    options.targets.orders = Some(venue.get_path("orders"));
+    for path in ["/dev/full".into(), venue.get_path("trades")] {
+        options.targets.trades = Some(path.clone());
+        // A directory keeps the file from getting its name.
+        let result = extract_rows(&venue.config.cluster, &options, |_| {
+            _ = fs::create_dir(&path)
+        });
+        assert_error(result, "cannot write");
+        assert!(!venue.get_path("orders").exists(), "{path:?}");
+    }
+}

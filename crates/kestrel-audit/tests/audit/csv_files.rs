@@ -90,10 +90,38 @@ fn other_spellings_of_the_same_rows_verify_and_still_show_an_edit() {
     for (index, convert) in conversions.into_iter().enumerate() {
         let result = verify_orders(&venue, convert(&text));
         assert!(result.is_ok(), "conversion {index}: {result:?}");
+        // One conversion puts two blank lines before each of the five lines.
+        let line = if convert(&text).starts_with(b"\n") {
+            15
+        } else {
+            5
+        };
         assert_error(
             verify_orders(&venue, convert(&edited)),
-            "position 3: line 5 of",
+            &format!("position 3: line {line} of"),
         );
+    }
+}
+
+#[test]
+fn mismatch_names_its_line_after_blank_lines_with_any_line_ending() {
+    let (venue, text) = export_orders();
+    let lines = Vec::from_iter(text.lines());
+    let edited = lines[4].replace("buy", "sell");
+    let multiline = lines[4].replace("buy", "\"b\nuy\"");
+    for ending in ["\n", "\r\n", "\r"] {
+        for (tail, expected) in [
+            (&["", lines[3], "", "", &edited][..], "line 8 of"),
+            (&["", lines[3], "", "", &edited, "", ""], "line 8 of"),
+            (&[lines[3], "", &multiline, ""], "line 6 of"),
+            (&["", lines[3], "", ""], "line 6 of"),
+            (&[lines[3], lines[4], "", &edited], "line 7 of"),
+        ] {
+            assert_error(
+                verify_orders(&venue, [&lines[..3], tail].concat().join(ending)),
+                expected,
+            );
+        }
     }
 }
 

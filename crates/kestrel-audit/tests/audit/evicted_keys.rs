@@ -1,6 +1,10 @@
 //! Logs and receipts that were signed by keys which the cluster has evicted since.
 
-use kestrel_audit::{OperationEvidence, read_receipt, verify_receipt};
+use std::fs;
+
+use kestrel_audit::{
+    OperationEvidence, read_receipt, verify_evidence, verify_logs, verify_receipt,
+};
 use kestrel_book::Side;
 use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_protocol::batch::BatchKind;
@@ -133,4 +137,52 @@ fn firm_key_stays_valid_in_a_log_that_begins_between_its_replacement_and_the_nex
     let report = venue.verify_with_logs("second.log", &mut []).unwrap();
     assert!(!report.start.is_genesis());
     assert_eq!(report.invalid_envelope_count, 0);
+}
+
+#[test]
+fn damaged_signature_of_a_known_configuration_is_refused() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    evict_two_members(&mut venue);
+    let mut options = venue.create_options("day", false);
+    options.targets.evidence = Some(venue.get_path("evidence"));
+    venue.get_record().export_history(&options, |_| {}).unwrap();
+
+    let cluster = &venue.config.cluster;
+    let (_, signature) = cluster.get_configuration_proof(1).unwrap().votes.signatures[0];
+    for path in venue.list_paths("day.log evidence") {
+        let mut bytes = fs::read(&path).unwrap();
+        let mut windows = bytes.windows(signature.0.len());
+        let offset = windows.position(|window| window == signature.0).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let expected = "configuration 1 lacks valid signatures";
+    assert_error(venue.verify_with_logs("day.log", &mut []), expected);
+    assert_error(
+        verify_evidence(cluster, &venue.get_path("evidence")),
+        expected,
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: evicted keys deceive a verifier")]
+fn known_issue_quorum_of_evicted_keys_deceives_a_verifier_without_the_later_configurations() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    // The keys can sign this log at any time. Nothing in it shows whether they were evicted by then.
+    venue.append_trade();
+    venue.export_history("forged", false);
+    let initial_cluster = venue.load_initial_cluster();
+    venue.restart_history();
+    (0..3).for_each(|_| venue.evict_member());
+
+    let inputs = venue.create_inputs("forged");
+    assert_error(
+        venue.verify_inputs(&inputs),
+        "a configuration that has ended",
+    );
+    let result = verify_logs(&initial_cluster, &inputs, &mut [], |_| {});
+    assert!(
+        result.is_err(),
+        "known issue: evicted keys deceive a verifier"
+    );
 }

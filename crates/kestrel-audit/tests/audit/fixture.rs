@@ -19,13 +19,15 @@ use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::Receipt;
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::Signer;
+use kestrel_protocol::crypto::{Digest, Signer};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
 };
 use kestrel_protocol::membership::{ConfigurationProof, Membership};
-use kestrel_protocol::message::consensus::{CommitProof, LocalCommit, Statement};
+use kestrel_protocol::message::consensus::{
+    CommitProof, Equivocation, LocalCommit, ProposalHeader, Statement,
+};
 use kestrel_protocol::record::Record;
 use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
@@ -319,6 +321,34 @@ impl Venue {
             (0..POLL_COUNT).for_each(|_| self.poll_storage());
         }
         self.last_result = Some((execution, proof));
+    }
+
+    /// Stores two conflicting proposals of the primary of `view`.
+    pub fn store_equivocation(&mut self, view: View) {
+        let cluster = &self.config.cluster;
+        let primary = cluster.get_primary(view);
+        let key_path = self.get_directory().get_replica_key_path(primary);
+        let key = kestrel_config::load_key_file(&key_path).unwrap();
+        let [first, second] = [1, 2].map(|byte| {
+            let header = ProposalHeader {
+                view,
+                parent: cluster.get_genesis_point(),
+                batch_digest: Digest([byte; 32]),
+            };
+            Signed::sign(header, cluster, primary, &key)
+        });
+        self.run_task(LedgerTask::StoreEvidence(Box::new(Equivocation {
+            first,
+            second,
+        })));
+        (0..POLL_COUNT).for_each(|_| self.poll_storage());
+    }
+
+    /// Returns the cluster of a party that has only `cluster.toml`, and so knows no later configuration.
+    pub fn load_initial_cluster(&self) -> Arc<Cluster> {
+        let cluster = self.get_directory().load_config().unwrap().cluster;
+        assert_eq!(cluster.get_configuration_number(), 0);
+        cluster
     }
 
     fn run_task(&mut self, task: LedgerTask) {

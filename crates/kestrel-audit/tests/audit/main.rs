@@ -6,6 +6,7 @@ mod csv_files;
 mod damaged_checkpoints;
 mod envelopes;
 mod evicted_keys;
+mod evidence;
 mod fixture;
 mod label_keys;
 mod prune;

@@ -333,6 +333,7 @@ fn trades_of_the_first_rules_get_ids_and_dates() {
     let options = ExtractOptions {
         logs: vec![get_sample_path("day.log")],
         targets: create_targets(&venue, "old"),
+        now: kestrel_book::parse_timestamp("2027-01-07T23:30:00Z").ok(),
         ..ExtractOptions::default()
     };
     extract_rows(&load_sample_cluster(), &options, |_| {}).unwrap();

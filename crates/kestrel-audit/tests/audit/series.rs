@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use kestrel_audit::{LogInputs, PruneScope};
+use kestrel_audit::{LogInputs, PruneScope, verify_logs};
 use kestrel_protocol::batch::BatchKind;
 
 use crate::fixture::{Venue, assert_error};
@@ -257,4 +257,57 @@ fn export_fails_if_a_completed_batch_does_not_reach_the_disk() {
         "only through batch 1",
     );
     assert!(options.targets.iter_paths().all(|path| !path.exists()));
+}
+
+#[test]
+fn overlapping_exports_verify_together_with_their_own_csv_files() {
+    let mut venue = Venue::create(BatchKind::InitialRequests);
+    venue.trade_past_checkpoints(1);
+    venue.export_and_prune("a");
+    venue.append_trade();
+    assert_eq!(venue.export_history("b", false).counts.trade_count, 2);
+    venue.append_trade();
+    venue.export_history("c", true);
+    let inputs = venue.create_inputs("c b a");
+    assert_eq!(venue.verify_inputs(&inputs).unwrap().counts.trade_count, 5);
+
+    // The first row is the repeated one.
+    let text = fs::read_to_string(venue.get_path("b.trades")).unwrap();
+    let (head, tail) = text.rsplit_once("buy").unwrap();
+    for (edited, expected) in [
+        (text.replacen("buy", "sell", 1), "line 2 of"),
+        (format!("{head}sell{tail}"), "line 3 of"),
+    ] {
+        fs::write(venue.get_path("b.trades"), edited).unwrap();
+        assert_error(venue.verify_inputs(&inputs), expected);
+    }
+}
+
+#[test]
+fn verification_keeps_only_the_current_files_of_a_series_open() {
+    const LOG_COUNT: usize = 300;
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    venue.export_history("a", true);
+    venue.export_history("b", true);
+    let inputs = LogInputs {
+        thread_count: Some(1.try_into().unwrap()),
+        ..venue.create_inputs(&format!("a{}", " b".repeat(LOG_COUNT)))
+    };
+    let stem = venue
+        .get_path("b.log")
+        .canonicalize()
+        .unwrap()
+        .with_extension("");
+    let mut open_counts = Vec::new();
+    verify_logs(&venue.config.cluster, &inputs, &mut [], |_| {
+        let entries = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let paths = entries.flat_map(|entry| entry.path().read_link());
+        open_counts.push(paths.filter(|path| path.with_extension("") == stem).count());
+    })
+    .unwrap();
+    assert!(
+        *open_counts.iter().max().unwrap() < LOG_COUNT / 10,
+        "{open_counts:?}"
+    );
 }

@@ -1,6 +1,6 @@
 //! What the passage of batch time does: it opens and closes the venue, lapses leases and removes orders.
 
-use kestrel_protocol::ids::RulesVersion;
+use kestrel_protocol::ids::{RulesVersion, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use super::state::Clock;
@@ -55,7 +55,7 @@ impl Book {
             status.opens_at
         };
         if step_us.is_none() || timestamp >= phase_end {
-            self.update_status(call, status.is_halted);
+            self.update_status_after(call, status.is_halted, previous.timestamp);
         }
 
         let budget = compute_removal_budget(step_us.unwrap_or(0), self.store.rules_version);
@@ -72,6 +72,16 @@ impl Book {
 
     /// Computes the phase from the schedule, and announces it if it has changed.
     pub(super) fn update_status(&mut self, call: &mut Call<impl EventSink>, is_halted: bool) {
+        self.update_status_after(call, is_halted, self.store.market.clock.timestamp);
+    }
+
+    /// Like [`Self::update_status`], for a previous phase that has lasted through `last_timestamp`.
+    fn update_status_after(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        is_halted: bool,
+        last_timestamp: Timestamp,
+    ) {
         let market = &self.store.market;
         let now = market.clock.timestamp;
         let day = (market.rules.schedule).find_trading_day(&market.rules.holidays, now);
@@ -87,8 +97,8 @@ impl Book {
         if status != previous && previous != MarketStatus::INITIAL {
             call.emit_event(Audience::Public, || EventKind::MarketStatus(status));
         }
+        self.update_past_dates(last_timestamp, status);
         self.change_market(MarketChange::Status(status));
-        self.update_past_dates(previous);
         self.update_expiry_cutoff();
         self.store.market.may_have_backlog = true;
     }

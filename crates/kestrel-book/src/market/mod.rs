@@ -35,3 +35,4 @@ pub use removal::compute_removal_budget;
 pub use rule_changes::RuleChange;
 pub use rules::{ClientRules, MarketRules, SymbolRules};
 pub(crate) use state::{Market, MarketChange, list_scopes};
+pub use trading_dates::PastPeriod;

@@ -7,7 +7,9 @@ use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::PublicKey;
-use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::ids::{
+    ClientId, Position, ReplicaId, RequestNumber, RulesVersion, SessionId,
+};
 use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
 use kestrel_protocol::state_machine::{Authority, Mode};
 
@@ -329,4 +331,40 @@ fn a_firm_names_a_successor_among_its_own_clients_and_a_snapshot_keeps_it() {
             .unwrap();
     let profile = engine.iter_clients().find(|profile| profile.id == CLIENT);
     assert_eq!(profile.unwrap().successor, Some(own_client));
+}
+
+#[test]
+fn a_firm_cannot_register_a_key_twice_before_or_after_its_revocation() {
+    let key = create_key(1);
+    let [first, second] = [1_000_001, 1_000_002].map(ClientId);
+    for rules_version in [RulesVersion::V3, RulesVersion::V4] {
+        for is_revoked in [false, true] {
+            let mut fixture = Fixture::create_with_initial_rules(Limits::default());
+            fixture.kind = BatchKind::Requests(rules_version);
+            administer_as_firm(&mut fixture, 0, RegisterClient { client: first, key });
+            if is_revoked {
+                administer_as_firm(&mut fixture, 0, RevokeClient { client: first });
+            }
+            let result = administer_as_firm(
+                &mut fixture,
+                0,
+                RegisterClient {
+                    client: second,
+                    key,
+                },
+            );
+            let expected = match rules_version {
+                RulesVersion::V3 => AdminResult::Registered,
+                _ => AdminResult::Refused(AdminError::KeyAlreadyRegistered(first)),
+            };
+            assert_eq!(result, expected);
+
+            // Otherwise a rival that registers a pending key first could block it.
+            let client = ClientId(2_000_001);
+            assert_eq!(
+                administer_as_firm(&mut fixture, 1, RegisterClient { client, key }),
+                AdminResult::Registered
+            );
+        }
+    }
 }

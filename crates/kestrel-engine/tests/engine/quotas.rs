@@ -32,7 +32,7 @@ fn register_client(fixture: &mut Fixture, client: ClientId) -> AdminResult {
         0,
         RegisterClient {
             client,
-            key: create_key(20),
+            key: create_key(21),
         },
     )
 }

@@ -165,16 +165,20 @@ impl Registry {
             |id: ClientId| id.0 / ClientId::RANGE_SIZE == sender.client.0 / ClientId::RANGE_SIZE;
         let mut registered_count = 0;
         let mut active_count = 0;
+        let mut is_key_known = false;
         for (id, client) in &self.clients {
             if client.firm == sender.firm && *id != sender.client {
                 registered_count += u32::from(is_in_range(*id));
                 active_count += u64::from(!client.is_revoked);
+                is_key_known |=
+                    client.key.signing == key.signing || client.key.exchange == key.exchange;
             }
         }
 
         let quota = self.firms[sender.firm.to_index()].quotas[Resource::Clients];
         let is_refused = sender.rules_version > RulesVersion::INITIAL
-            && (active_count >= quota || key.has_small_order());
+            && (active_count >= quota || key.has_small_order())
+            || sender.rules_version >= RulesVersion::V4 && is_key_known;
         if is_in_range(id) && registered_count < self.limits.clients_per_firm_max && !is_refused {
             self.clients
                 .entry(id)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lab::byzantine::Misbehaviour;
+use kestrel_lab::simulator::check::history::FinalOutcome;
 use kestrel_lab::simulator::{
     CheckResult, ClientMisbehaviour, Configuration, Counter, Endpoint, Verdict, Violation, World,
 };
@@ -261,4 +262,28 @@ fn silent_primary_is_replaced_within_45_ms_unless_primaries_have_stalled_before(
             },
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the primary reorders pending requests")]
+fn known_issue_primary_orders_a_later_request_first() {
+    run_scenario(|world| {
+        let view = world.get_view();
+        world.make_node_lie(world.get_primary(), &[Misbehaviour::SelectiveDelay]);
+        let first = world.submit_request(0);
+        world.run_for(to_duration(5))?;
+        let mut positions = Vec::new();
+        for request in [first, world.submit_request(1)] {
+            match world.wait_for_completion(request)?.outcome {
+                FinalOutcome::Executed { position, .. } => positions.push(position),
+                outcome => panic!("{outcome:?} has no position"),
+            }
+        }
+        assert_eq!(world.get_view(), view);
+        assert!(
+            positions.is_sorted(),
+            "known issue: the primary reorders pending requests"
+        );
+        Ok(())
+    });
 }

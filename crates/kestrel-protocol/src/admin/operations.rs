@@ -255,4 +255,6 @@ pub enum AdminError {
         "the suspension would leave fewer than 2f + 1 firm keys, and no change could be approved again; reinstate or replace a suspended firm first"
     )]
     TooFewFirms,
+    #[error("the key has been registered for client {0}; generate a new one")]
+    KeyAlreadyRegistered(ClientId),
 }

@@ -7,7 +7,7 @@ use kestrel_audit::{
     LogInputs, LogReport, Notice, OperationEvidence, ReceiptOutcome, ReceiptReport, format_time,
     read_receipt, verify_evidence, verify_logs,
 };
-use kestrel_book::Request;
+use kestrel_book::{ExtendedOperation, Request};
 use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::admin::{AdminOperation, AdminResult};
 use kestrel_protocol::cluster::Cluster;
@@ -16,7 +16,7 @@ use kestrel_protocol::ids::RulesVersion;
 
 use super::audit_resources::{ResourceArguments, measure_files, update_progress};
 use super::audit_rows::{CSV_ARGUMENT_IDS, FilterArguments};
-use crate::describe::{describe_operation, describe_result};
+use crate::describe::{describe_operation, describe_result, describe_tagged_operation};
 use crate::output::format_count;
 
 #[derive(clap::Args)]
@@ -210,6 +210,12 @@ fn describe_logs(report: &LogReport, arguments: &Arguments) -> Vec<String> {
             _ => lines.push(format!("The {name} files match the logs: {rows}.")),
         }
     }
+    if report.overlapping_export_count > 0 {
+        lines.push(format!(
+            "The CSV files of {} overlap earlier ones, so join them on position. Each row is counted once.",
+            format_count(report.overlapping_export_count, "log")
+        ));
+    }
     if report.unchecked_label_row_count > 0 {
         lines.push(format!(
             "The labels of {} were not compared, because the exporter or this directory lacks their keys.",
@@ -310,13 +316,62 @@ fn describe_operation_evidence(
 }
 
 fn describe_request(bytes: &[u8]) -> String {
-    let request = Request::decode(bytes, RulesVersion::CURRENT);
-    match request
-        .as_ref()
-        .map(|request| (request, request.get_operation()))
-    {
-        Some((_, Some(operation))) => describe_operation(&operation),
-        Some((request, None)) => format!("{request:?}"),
+    match Request::decode(bytes, RulesVersion::CURRENT) {
+        Some(Request::Basic(operation)) => describe_operation(&operation),
+        Some(Request::Extended(ref extended))
+            if let ExtendedOperation::Tagged(tagged) = &**extended =>
+        {
+            describe_tagged_operation(tagged)
+        }
+        Some(request) => format!("{request:?}"),
         None => "unknown operation".to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use kestrel_book::{
+        ClientOrderId, ClientTag, NewOrder, Operation, Price, Quantity, Replacement, Side,
+        TaggedOperation,
+    };
+
+    use super::*;
+
+    #[test]
+    fn requests_that_differ_in_one_flag_have_different_descriptions() {
+        let (id, price, quantity) = (ClientOrderId(2), Price(100), Quantity(10));
+        let mut requests = Vec::new();
+        for is_set in [false, true] {
+            let mut order = NewOrder::new(
+                id,
+                "ACME".parse().unwrap(),
+                Side::Buy,
+                Some(price),
+                quantity,
+            );
+            order.needs_lease = is_set;
+            let operation = Operation::Replace(Replacement {
+                client_order_id: id,
+                original_client_order_id: ClientOrderId(1),
+                price,
+                quantity,
+                includes_fills: is_set,
+            });
+            requests.extend([Operation::New(order), operation].iter().map(codec::encode));
+            requests.extend([false, true].map(|replaces_as_post_only| {
+                let tagged = TaggedOperation {
+                    term: 0,
+                    operation,
+                    replaces_as_post_only,
+                    tag: ClientTag::default(),
+                };
+                ExtendedOperation::Tagged(tagged).encode()
+            }));
+        }
+        let descriptions =
+            BTreeSet::from_iter(requests.iter().map(|bytes| describe_request(bytes)));
+        assert_eq!(descriptions.len(), requests.len(), "{descriptions:?}");
     }
 }

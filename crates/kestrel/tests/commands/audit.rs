@@ -479,6 +479,44 @@ fn export_follows_links_and_destroys_nothing() {
     );
 }
 
+#[test]
+fn export_refuses_a_redirected_file_that_has_a_second_writer() {
+    let fixture = Fixture::create_cluster(4);
+    let run_export = |targets: &str, shares_standard_error: bool| {
+        let file = fs::File::create(fixture.get_path("output")).unwrap();
+        let mut command = fixture.create_command(&format!("audit export --replica 0 {targets}"));
+        if shares_standard_error {
+            command.stderr(file.try_clone().unwrap());
+        }
+        command.stdout(file).output().unwrap()
+    };
+    for targets in ["--log -", "--log /dev/stdout", "--evidence -", "--orders -"] {
+        assert_eq!(
+            run_export(targets, true).status.code(),
+            Some(1),
+            "{targets}"
+        );
+        assert_contains(&fixture.read_file("output"), "standard error");
+    }
+    for targets in ["--log - --orders /dev/stdout", "--log - --orders output"] {
+        assert_contains(&join_output(&run_export(targets, false)), "different files");
+    }
+    for (targets, expected) in [("--log -", 1), ("--orders -", 0)] {
+        let (_reader, writer) = std::io::pipe().unwrap();
+        let mut command = fixture.create_command(&format!("audit export --replica 0 {targets}"));
+        command.stderr(writer.try_clone().unwrap()).stdout(writer);
+        assert_eq!(
+            command.status().unwrap().code(),
+            Some(expected),
+            "{targets}"
+        );
+    }
+    fixture.expect_failure("audit prune --replica 0", "nothing has been exported");
+
+    assert!(run_export("--log -", false).status.success());
+    fixture.run("audit verify --log output");
+}
+
 /// Trades until replica 0 has stored a stable checkpoint after `sequence`, and returns the new one.
 pub fn trade_past_checkpoint(fixture: &Fixture, sequence: u64) -> u64 {
     let read_stable = || {

@@ -123,8 +123,7 @@ impl CsvComparison {
         expected_text: &[u8],
         label_shares: &[LabelShare],
     ) -> Result<()> {
-        if self.is_exact && self.match_bytes(expected_text)? {
-            self.row_count += label_shares.len() as u64;
+        if self.is_exact && self.match_bytes(expected_text, label_shares.len() as u64)? {
             return Ok(());
         }
 
