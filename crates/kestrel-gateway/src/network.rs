@@ -36,7 +36,8 @@ pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel closes a connection about 25 s after its host has vanished, also without FIX heartbeats.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// It bounds the unanswered keepalive probes, and also the retransmissions, during which the kernel sends no probe.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(25);
 
 pub enum Input {
     Connected(Writer),
@@ -105,12 +106,12 @@ pub fn load_tls(config: &TlsConfig) -> Result<TlsAcceptor, GatewayError> {
     Ok(Arc::new(server_config).into())
 }
 
-fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+fn configure_socket(socket: &TcpStream, acknowledgement_timeout: Duration) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new()
         .with_time(KEEPALIVE_TIME)
-        .with_interval(KEEPALIVE_INTERVAL)
-        .with_retries(KEEPALIVE_PROBE_COUNT);
+        .with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(socket).set_tcp_user_timeout(Some(acknowledgement_timeout))?;
     SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
 
@@ -171,7 +172,7 @@ impl Network {
         socket: TcpStream,
         slot: Arc<ConnectionSlot>,
     ) -> io::Result<()> {
-        configure_socket(&socket)?;
+        configure_socket(&socket, ACKNOWLEDGEMENT_TIMEOUT)?;
         match &self.tls {
             Some(tls) => {
                 let stream = timeout(LOGON_TIMEOUT, tls.accept(socket)).await??;
@@ -251,6 +252,24 @@ mod tests {
     use std::io::Read;
 
     use super::*;
+
+    #[tokio::test]
+    async fn connection_to_a_vanished_host_fails_while_a_report_is_unacknowledged() {
+        /// The instruction `BPF_RET`. With the operand 0, it drops every packet.
+        const RETURN_CODE: u16 = 6;
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let trader = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let (mut socket, _) = listener.accept().await.unwrap();
+        configure_socket(&socket, Duration::from_millis(500)).unwrap();
+        let filter = socket2::SockFilter::new(RETURN_CODE, 0, 0, 0);
+        SockRef::from(&trader).attach_filter(&[filter]).unwrap();
+
+        socket.write_all(b"report").await.unwrap();
+        let result = timeout(Duration::from_secs(30), socket.read_u8()).await;
+        assert_eq!(result.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
 
     #[test]
     fn connection_is_closed_while_the_main_thread_hangs_in_a_write() {

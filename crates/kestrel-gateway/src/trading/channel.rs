@@ -17,6 +17,7 @@ use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
 
 use super::control::{ControlSession, RecoveryContext, SessionOpener, is_lasting_refusal};
+use super::disconnect::DisconnectState;
 use super::note::NoteWriter;
 use super::orders::{OrderIndex, PendingRequest, SessionOrders};
 use super::ownership::Ownership;
@@ -63,21 +64,14 @@ struct SubmitPosition {
     submitted_key: Option<u64>,
     /// The submitted page of a mass cancel. Later requests must not overtake its further pages.
     running_page: Option<(u64, Operation, ClientTag)>,
+    /// Whether the latest operation on the lease has armed it.
+    is_armed: Option<bool>,
 }
 
 impl SubmitPosition {
     fn get_start_bound(&self) -> Bound<u64> {
         self.last_key.map_or(Bound::Unbounded, Bound::Excluded)
     }
-}
-
-#[derive(Default)]
-pub struct DisconnectState {
-    /// The logon count and the logon state that have been acted on. Before that, orders may be from an earlier process.
-    pub connection: Option<(u64, bool)>,
-    /// The current connection, or the latest, has asked for the cancellation.
-    pub is_required: bool,
-    pub has_lease: bool,
 }
 
 pub struct Channel {
@@ -126,6 +120,11 @@ impl Channel {
     pub fn get_orders<'a>(&'a mut self, store: &'a mut SessionStore) -> SessionOrders<'a> {
         let index = &mut self.index;
         SessionOrders { store, index }
+    }
+
+    /// Has the lease armed again before the next request, if the trader is still connected.
+    pub fn handle_lease_lapse(&mut self) {
+        self.submit_position.is_armed.take_if(|is_armed| *is_armed);
     }
 
     pub fn is_listing(&self) -> bool {
@@ -460,6 +459,11 @@ impl Channel {
         term: u64,
     ) -> Option<(ExtendedOperation, Option<Timestamp>, SubmitPosition)> {
         let mut position = self.submit_position.clone();
+        if let Some(operation) = self.find_lease_operation(store, position.is_armed) {
+            position.is_armed = Some(self.disconnect.is_required);
+            position.submitted_key = None;
+            return Some((ExtendedOperation::Market(operation), None, position));
+        }
         if let Some(&id) = self.index.untagged_ids.range(position.untagged_id..).next() {
             position.untagged_id = ClientOrderId(id.0 + 1);
             position.submitted_key = None;
@@ -485,6 +489,9 @@ impl Channel {
         position.submitted_key = Some(key);
         if !is_mass_cancel {
             position.last_key = Some(key);
+        }
+        if let Operation::New(order) = &mut request.operation {
+            order.needs_lease = self.disconnect.is_required;
         }
         if let Operation::Replace(replacement) = request.operation
             && let tag = FixTag::from_tag(&request.tag)

@@ -2,66 +2,101 @@
 //!
 //! The end of a connection queues a mass cancel behind the trader's requests, so it also covers the pending ones and
 //! none of the next connection. The session's lease in the book covers a gateway that dies.
+//!
+//! The trader's own cluster session arms and ends the lease, so both keep their order with the trader's requests. The
+//! control session only extends it, which has no effect after a lapse or an ending.
 
 use kestrel_book::{ExtendedOperation, MarketOperation};
+use kestrel_client::SessionId;
 
 use super::channel::Channel;
 use super::control::ControlSession;
+use super::orders::PendingRequest;
 use crate::store::{SessionStore, Table};
 
 /// The book raises it to its minimum.
 const LEASE_TIMEOUT_US: u64 = 0;
 
-impl Channel {
-    fn is_cancel_configured(&self) -> bool {
-        self.config
-            .as_ref()
-            .is_some_and(|config| config.cancel_on_disconnect)
-    }
+#[derive(Default)]
+pub struct DisconnectState {
+    /// The logon count and the logon state that have been acted on. Before that, orders may be from an earlier process.
+    connection: Option<(u64, bool)>,
+    /// The current connection has asked for the cancellation.
+    pub is_required: bool,
+    /// The latest connection has asked for it, and has ended.
+    is_due: bool,
+    /// This process or an earlier one has armed the lease.
+    pub may_have_lease: bool,
+}
 
+impl Channel {
     /// Cancels the session's orders if a connection has ended since the previous call.
     pub fn cancel_if_disconnected(&mut self, store: &mut SessionStore) {
+        let state = &mut self.disconnect;
         let connection = Some((store.logon_count, store.is_logged_on));
-        if !self.is_verified || self.disconnect.connection == connection {
+        // Another program may have a session that is not configured, so its first check waits for a configuration.
+        let is_foreign = self.config.is_none() && state.connection.is_none();
+        if !self.is_verified || is_foreign || state.connection == connection {
             return;
         }
 
-        let is_due = match std::mem::replace(&mut self.disconnect.connection, connection) {
-            Some((_, was_logged_on)) => was_logged_on && self.disconnect.is_required,
-            None => self.is_cancel_configured(),
+        let is_configured = self
+            .config
+            .as_ref()
+            .is_some_and(|config| config.cancel_on_disconnect);
+        let is_due = match std::mem::replace(&mut state.connection, connection) {
+            Some((logon_count, _)) => {
+                let has_unseen_connection =
+                    store.logon_count > logon_count + u64::from(store.is_logged_on);
+                state.is_required || (is_configured && has_unseen_connection)
+            }
+            None => is_configured || state.may_have_lease,
         };
-        self.disconnect.is_required = self.is_cancel_configured() && store.is_logged_on;
+        state.is_required = is_configured && store.is_logged_on;
+        state.is_due = is_due && !store.is_logged_on;
+        state.may_have_lease |= state.is_required;
         if is_due && (self.index.has_open_orders() || store.count_rows(Table::Requests) > 0) {
             tracing::info!(session = %store.id, "canceling the orders of a disconnected session");
             self.get_orders(store).cancel_all_orders("DISCONNECT");
         }
     }
 
-    /// Arms the lease at a logon and renews it if `is_renewal_due`. After the mass cancel it ends the lease.
-    pub fn maintain_lease(
-        &mut self,
+    /// Returns the arming or the ending that must precede the session's next request. `is_armed` tells which of them was
+    /// submitted last, since the cluster session's latest recovery.
+    pub fn find_lease_operation(
+        &self,
         store: &SessionStore,
-        control: &mut ControlSession,
-        is_renewal_due: bool,
-    ) {
-        let state = &mut self.disconnect;
-        let session = store.id;
-        let operation = if state.is_required && (is_renewal_due || !state.has_lease) {
-            MarketOperation::RenewSessionLease {
+        is_armed: Option<bool>,
+    ) -> Option<MarketOperation> {
+        let (state, session) = (&self.disconnect, store.id);
+        if !state.may_have_lease || is_armed == Some(state.is_required) || !self.opener.is_open() {
+            return None;
+        }
+        if state.is_required {
+            return Some(MarketOperation::RenewSessionLease {
                 session,
                 timeout_us: LEASE_TIMEOUT_US,
-            }
-        } else if state.has_lease && !state.is_required && store.count_rows(Table::Requests) == 0 {
-            // Orders remain if the cluster has refused the mass cancel.
-            let cancels_orders = !store.is_logged_on && self.index.has_open_orders();
-            MarketOperation::EndSessionLease {
+            });
+        }
+
+        let mass_cancel = store.find_row::<PendingRequest>(self.index.own_mass_cancel_key);
+        // Orders remain if the cluster has refused the mass cancel.
+        let cancels_orders = state.is_due && self.index.has_open_orders();
+        mass_cancel
+            .is_none()
+            .then_some(MarketOperation::EndSessionLease {
                 session,
                 cancels_orders,
-            }
-        } else {
-            return;
-        };
-        state.has_lease = state.is_required;
-        control.queue_operation(ExtendedOperation::Market(operation));
+            })
+    }
+
+    pub fn extend_lease(&self, session: SessionId, control: &mut ControlSession) {
+        if self.disconnect.is_required && !self.ownership.lacks_name() {
+            let operation = MarketOperation::ExtendSessionLease {
+                session,
+                timeout_us: LEASE_TIMEOUT_US,
+            };
+            control.queue_operation(ExtendedOperation::Market(operation));
+        }
     }
 }

@@ -109,6 +109,8 @@ pub struct Cluster {
     pub refusal_counts: BTreeMap<SessionId, u32>,
     /// The tag quota rejects every `SetNote`.
     pub rejects_notes: bool,
+    /// The requests of this session wait, while those of the others execute.
+    pub delayed_session: Option<SessionId>,
     book: Book,
     history: Vec<Step>,
     /// The sessions whose next request fails with `HistoryLost`.
@@ -151,6 +153,7 @@ impl Cluster {
             rolled_back_sessions: BTreeSet::new(),
             refusal_counts: BTreeMap::new(),
             rejects_notes: false,
+            delayed_session: None,
             book: create_book(),
             events: Events::default(),
             sessions: BTreeMap::new(),
@@ -304,9 +307,13 @@ impl Cluster {
         self.random.gen_ratio(percent, 100)
     }
 
-    fn execute_submissions(&mut self) {
+    pub fn execute_submissions(&mut self) {
         while self.draw_progress(self.pace.execution_percent)
-            && let Some(submission) = self.submissions.pop_front()
+            && let Some(index) = self
+                .submissions
+                .iter()
+                .position(|submission| Some(submission.session) != self.delayed_session)
+            && let Some(submission) = self.submissions.remove(index)
         {
             let link_index = submission.link_index;
             let event = self.execute_submission(submission);

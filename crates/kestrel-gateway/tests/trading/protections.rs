@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_book::{MarketOperation, Side, SymbolRules};
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_book::{MarketOperation, RejectReason, Side, SymbolRules};
+use kestrel_gateway::RESERVED_SESSIONS;
+use kestrel_protocol::ids::{ReplicaId, SessionId};
 use kestrel_protocol::state_machine::Authority;
 
 use crate::cluster::Pace;
@@ -12,6 +13,7 @@ use crate::world::{ALPHA, BETA, World, get_session_id};
 
 /// The book's shortest lease is 7 s.
 const LAPSE_DURATION: Duration = Duration::from_secs(9);
+const CONTROL_SESSION: SessionId = SessionId(*RESERVED_SESSIONS.start());
 
 /// Returns a world with one resting order of each trader, of which ALPHA has cancel on disconnect.
 fn start_with_cancel_on_disconnect() -> World {
@@ -92,6 +94,87 @@ fn outage_and_an_ended_lease_cancel_nothing() {
     world.disconnect(ALPHA);
     world.run_for(LAPSE_DURATION);
     expect_order_count(&mut world, 2);
+}
+
+#[test]
+fn delayed_order_of_a_dead_gateway_is_refused_after_the_lapse() {
+    let mut world = start_with_cancel_on_disconnect();
+    world.get_cluster().delayed_session = Some(get_session_id(ALPHA));
+    world
+        .send_message(&format!("D 11=late|{BUY}|38=1"))
+        .expect_silence();
+    world.kill_gateway(0);
+    world.run_for(LAPSE_DURATION);
+    world.get_cluster().delayed_session = None;
+    world.get_cluster().execute_submissions();
+    expect_order_count(&mut world, 1);
+    let (.., result) = world.get_cluster().executions.pop().unwrap();
+    assert_eq!(result.get_reject_reason(), Some(RejectReason::LeaseLapsed));
+}
+
+#[test]
+fn connected_trader_is_protected_again_after_a_lapse() {
+    let mut world = start_with_cancel_on_disconnect();
+    world.get_cluster().delayed_session = Some(CONTROL_SESSION);
+    world.run_for(LAPSE_DURATION);
+    world.get_cluster().delayed_session = None;
+    world.run_for(Duration::from_secs(3));
+    expect_order_count(&mut world, 1);
+
+    world.send_message(&format!("D 11=b|{BUY}|38=1"));
+    expect_order_count(&mut world, 2);
+    world.kill_gateway(0);
+    world.run_for(LAPSE_DURATION);
+    expect_order_count(&mut world, 1);
+}
+
+#[test]
+fn ending_of_a_lease_cancels_no_order_of_the_next_connection() {
+    let mut world = start_with_cancel_on_disconnect();
+    // The mass cancel's result arrives before the events that close its orders.
+    world.get_cluster().pace.event_percent = 0;
+    world.get_cluster().delayed_session = Some(CONTROL_SESSION);
+    world.disconnect(ALPHA);
+    expect_order_count(&mut world, 1);
+    world.get_cluster().pace = Pace::IMMEDIATE;
+    world.log_on(ALPHA, false);
+    world.send_message(&format!("D 11=next|{BUY}|38=1"));
+    expect_order_count(&mut world, 2);
+
+    world.get_cluster().delayed_session = None;
+    world.run_for(LAPSE_DURATION);
+    expect_order_count(&mut world, 2);
+}
+
+#[test]
+fn session_that_returns_after_a_restart_loses_the_orders_of_the_dead_process() {
+    let mut world = start_with_cancel_on_disconnect();
+    world.kill_gateway(0);
+    let session = world.hosts[0].config.sessions.remove(ALPHA);
+    world.start_gateway(0).unwrap();
+    expect_order_count(&mut world, 2);
+
+    world.hosts[0].config.sessions.insert(ALPHA, session);
+    world.reload_sessions(0);
+    world.log_on(ALPHA, false);
+    expect_order_count(&mut world, 1);
+}
+
+#[test]
+fn lease_of_a_dead_process_cancels_no_order_of_an_unprotected_connection() {
+    let mut world = start_with_cancel_on_disconnect();
+    world.kill_gateway(0);
+    world.hosts[0].config.sessions[ALPHA].cancel_on_disconnect = false;
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.send_message(&format!("D 11=b|{BUY}|38=1"));
+    world.run_for(LAPSE_DURATION);
+    for (name, status) in [("a", "4"), ("b", "0")] {
+        world.traders[ALPHA].inbox.clear();
+        world
+            .send_message(&format!("H 11={name}|54=1"))
+            .expect_message(&format!("39={status}"));
+    }
 }
 
 #[test]

@@ -177,6 +177,15 @@ impl Leader {
         venue: &mut Venue,
     ) {
         match (self.control.take_completed(), result) {
+            (
+                ExtendedOperation::Market(MarketOperation::ExtendSessionLease { session, .. }),
+                OperationResult::Rejected(_),
+            ) => {
+                let channel = self
+                    .change_channel(session)
+                    .expect("it has sent the request");
+                channel.handle_lease_lapse();
+            }
             (ExtendedOperation::Market(_), result) => {
                 self.handle_market_result(result, store, venue)
             }
@@ -326,8 +335,19 @@ impl Leader {
                     "a session has drop_copy = true, and gets no reports until `kestrel firm drop-copy` names the gateway's client"
                 );
             }
-            OperationResult::Rejected(reason) => {
-                tracing::error!(%reason, "cannot arm or end cancel on disconnect");
+            OperationResult::Sessions { sessions, next } => {
+                for info in sessions.iter().filter(|info| info.has_lease) {
+                    self.leased_ids.insert(info.session);
+                    if let Some(channel) = self.channels.get_mut(&info.session) {
+                        channel.disconnect.may_have_lease = true;
+                    }
+                }
+                match next {
+                    Some(start) => {
+                        self.queue_market_operation(MarketOperation::ListSessions { start })
+                    }
+                    None => self.is_listing_leases = false,
+                }
             }
             _ => {}
         }
@@ -353,6 +373,11 @@ impl Leader {
                 | RejectReason::FirmTagQuota),
             ) => {
                 tracing::error!(%session, %reason, "cannot give an order of release 0.1.0 its tag");
+            }
+            OperationResult::Rejected(
+                reason @ (RejectReason::ControlLimit | RejectReason::ReadOnly),
+            ) => {
+                tracing::error!(%session, %reason, "cannot arm or end cancel on disconnect");
             }
             _ => {}
         }

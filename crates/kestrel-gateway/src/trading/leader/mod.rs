@@ -47,6 +47,9 @@ pub struct Leader {
     /// The event stream starts when these notes have been read, because they may move its start back.
     unread_note_count: usize,
     predecessor_replay: Option<PredecessorReplay>,
+    /// The sessions that had a lease when the term began. No session recovers until they have been listed.
+    leased_ids: BTreeSet<SessionId>,
+    is_listing_leases: bool,
     stream: EventStream,
     drop_copy_ids: Vec<SessionId>,
     /// See [`LeaseNote::first_session`].
@@ -82,6 +85,8 @@ impl Leader {
             active_channels: BTreeSet::new(),
             unread_note_count: 0,
             predecessor_replay: None,
+            leased_ids: BTreeSet::new(),
+            is_listing_leases: true,
             stream: EventStream::new(
                 term.history_cursor,
                 history_limits.replayed_event_count,
@@ -101,6 +106,9 @@ impl Leader {
         leader
             .control
             .queue_operation(create_term_marker(term.number));
+        leader.queue_market_operation(MarketOperation::ListSessions {
+            start: SessionId(0),
+        });
         leader
     }
 
@@ -145,6 +153,7 @@ impl Leader {
     fn add_channel(&mut self, session: &mut SessionStore) {
         let mut channel = Channel::new(session);
         channel.index.limits = self.history_limits;
+        channel.disconnect.may_have_lease = self.leased_ids.contains(&session.id);
         self.channels.insert(session.id, channel);
         session.counters.needs_listing |= !session.counters.is_tracked;
         session.coverage = Coverage::default();
@@ -278,6 +287,7 @@ impl Leader {
 
         // A marker's event can overtake the results before it, so no session recovers until the venue's day is known.
         if may_recover
+            && !self.is_listing_leases
             && self.venue_day.is_known()
             && let Some(cursor) = self.stream.get_cursor()
         {
@@ -294,11 +304,7 @@ impl Leader {
                         .update_opening(&mut session.counters.venue_opening, link.get_wall_time());
                     channel.write_note_if_due(session, &mut recovery, true, now);
                     channel.maintain_name(session, recovery.control, self.term);
-                    channel.maintain_lease(
-                        session,
-                        recovery.control,
-                        !channel.ownership.lacks_name(),
-                    );
+                    channel.extend_lease(id, recovery.control);
                 }
             }
 
@@ -312,7 +318,6 @@ impl Leader {
                 if self.stream.is_paused() {
                     channel.void_canceled_requests(session, link);
                 }
-                channel.maintain_lease(session, recovery.control, false);
 
                 let request_count_max = IN_FLIGHT_REQUESTS_MAX - self.in_flight_count;
                 self.in_flight_count -= channel.in_flight_keys.len();
