@@ -17,6 +17,7 @@ use kestrel_protocol::ids::{Epoch, Timestamp};
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::stream::{StreamEvent, Subscriber, SubscriptionId};
 
+use crate::config::RESERVED_SESSIONS;
 use crate::encoded::Answer;
 use crate::label_cache::LabelCache;
 use crate::link::{ClusterLink, LinkEvent, read_wall_clock};
@@ -347,6 +348,10 @@ impl ClusterLink for DriverLink {
         } else {
             let client = self.driver.get_client(CLIENT_INDEX);
             client.open_session(session, acknowledgement);
+            // The control session extends the traders' leases.
+            if RESERVED_SESSIONS.contains(&session.0) {
+                client.prioritize_session(session);
+            }
         }
     }
 

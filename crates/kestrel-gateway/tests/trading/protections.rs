@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kestrel_book::{MarketOperation, RejectReason, Side, SymbolRules};
-use kestrel_gateway::RESERVED_SESSIONS;
 use kestrel_protocol::ids::{ReplicaId, SessionId};
 use kestrel_protocol::state_machine::Authority;
 
@@ -13,7 +12,7 @@ use crate::world::{ALPHA, BETA, World, get_session_id};
 
 /// The book's shortest lease is 7 s.
 const LAPSE_DURATION: Duration = Duration::from_secs(9);
-const CONTROL_SESSION: SessionId = SessionId(*RESERVED_SESSIONS.start());
+const CONTROL_SESSION: SessionId = SessionId(3_999_999_000);
 
 /// Returns a world with one resting order of each trader, of which ALPHA has cancel on disconnect.
 fn start_with_cancel_on_disconnect() -> World {

@@ -230,6 +230,12 @@ impl Client {
         self.sessions.abandon_session(session, environment);
     }
 
+    /// Lets a session that is open or opening send ahead of the others, also while the client probes. It is for the renewals
+    /// of leases, and lasts until the session ends.
+    pub fn prioritize_session(&mut self, session: SessionId) {
+        self.sessions.prioritize_session(session);
+    }
+
     /// Accepts no further commands for an open session, and removes it from the cluster with its cached results once
     /// its requests have completed. `Event::SessionFailed` with `SessionError::Closed` follows.
     pub fn close_session(&mut self, session: SessionId) -> Result<(), SubmitError> {

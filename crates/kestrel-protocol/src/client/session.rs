@@ -99,8 +99,9 @@ pub(super) struct Session {
     pub needs_control: bool,
     /// The next transmission follows a loss, so it also goes to the backups.
     pub needs_watch: bool,
-    /// The session is in the send queue or in the queue of sessions that wait for the per-client cap.
+    /// The session is in a send queue or in the queue of sessions that wait for the per-client cap.
     pub is_queued: bool,
+    pub has_priority: bool,
     /// The value of `acknowledged` when the session entered the acknowledgement queue, while it is in that queue.
     pub scheduled_acknowledgement: Option<u64>,
 }
@@ -126,6 +127,7 @@ impl Session {
             needs_control: false,
             needs_watch: false,
             is_queued: false,
+            has_priority: false,
             scheduled_acknowledgement: None,
         }
     }

@@ -21,6 +21,8 @@ const BODY_BYTES_FULL: usize =
     ENVELOPE_BYTES_MAX - ENVELOPE_OVERHEAD_BYTES - OPERATION_BYTES_MAX - 64;
 /// Requests that a session sends before the next session's turn, so that a busy one cannot starve the others.
 const REQUESTS_PER_TURN: usize = 128;
+/// Sessions with priority that add a request to one probe.
+const PROBED_PRIORITY_SESSIONS_MAX: usize = 64;
 
 /// The content of an envelope under construction.
 #[derive(Default)]
@@ -51,6 +53,8 @@ pub(super) struct SessionTable {
     /// The records of closed sessions, which the next ones reuse.
     free_indexes: Vec<u32>,
     send_queue: VecDeque<u32>,
+    /// The send queue of the sessions with priority.
+    priority_queue: VecDeque<u32>,
     /// Sessions whose next request would exceed `results_per_client_max`.
     capped_queue: Vec<u32>,
     /// Sessions with an untransmitted acknowledgement, and since when.
@@ -63,6 +67,8 @@ pub(super) struct SessionTable {
     cached_count: u64,
     /// Sum of [`Session::get_held_count`].
     held_count: u64,
+    /// The replicas have deferred a request since the cap was reached, so the requests in flight may never complete.
+    is_deferred_at_cap: bool,
 }
 
 impl SessionTable {
@@ -74,12 +80,14 @@ impl SessionTable {
             indexes: HashMap::default(),
             free_indexes: Vec::new(),
             send_queue: VecDeque::new(),
+            priority_queue: VecDeque::new(),
             capped_queue: Vec::new(),
             acknowledgement_queue: VecDeque::new(),
             now: Duration::ZERO,
             backlog: 0,
             cached_count: 0,
             held_count: 0,
+            is_deferred_at_cap: false,
         }
     }
 
@@ -99,7 +107,25 @@ impl SessionTable {
     }
 
     pub fn has_queued_sessions(&self) -> bool {
-        !self.send_queue.is_empty()
+        !self.send_queue.is_empty() || !self.priority_queue.is_empty()
+    }
+
+    fn enqueue_session(&mut self, index: u32) {
+        if self.sessions[index as usize].has_priority {
+            self.priority_queue.push_back(index);
+        } else {
+            self.send_queue.push_back(index);
+        }
+    }
+
+    pub fn prioritize_session(&mut self, id: SessionId) {
+        let Some(&index) = self.indexes.get(&id) else {
+            return;
+        };
+        self.sessions[index as usize].has_priority = true;
+        if self.send_queue.pop_back_if(|last| *last == index).is_some() {
+            self.enqueue_session(index);
+        }
     }
 
     /// Puts the session into the queues that its state calls for.
@@ -109,8 +135,9 @@ impl SessionTable {
             && (session.needs_control || session.has_sendable_request(self.limits.session_window))
         {
             session.is_queued = true;
-            self.send_queue.push_back(index);
+            self.enqueue_session(index);
         }
+        let session = &mut self.sessions[index as usize];
         let is_unscheduled = session.scheduled_acknowledgement.is_none() && !session.needs_control;
         if is_unscheduled && session.acknowledged > session.acknowledged_sent {
             session.scheduled_acknowledgement = Some(session.acknowledged);
@@ -121,8 +148,8 @@ impl SessionTable {
     /// Like [`Self::schedule_session`], for a session whose next transmission the per-client cap does not restrict.
     fn schedule_uncapped(&mut self, index: u32) {
         if let Some(position) = self.capped_queue.iter().position(|capped| *capped == index) {
-            self.send_queue
-                .push_back(self.capped_queue.remove(position));
+            self.capped_queue.remove(position);
+            self.enqueue_session(index);
         }
         self.schedule_session(index);
     }
@@ -280,6 +307,10 @@ impl SessionTable {
 
     /// Returns whether request `number` of the session must wait for the per-client cap.
     fn exceeds_cap(&self, session: &Session, number: u64) -> bool {
+        // The replicas always have room for one result of a session that has none.
+        if number == session.acknowledged + 1 && (session.has_priority || self.is_deferred_at_cap) {
+            return false;
+        }
         let released_count = session.acknowledged - session.acknowledged_sent;
         number > session.sent_through && self.is_capped(self.cached_count - released_count)
     }
@@ -287,60 +318,111 @@ impl SessionTable {
     /// Fills `draft` from the queued sessions in turn. A request that needs a receipt gets an envelope of its own,
     /// because a receipt discloses its whole envelope.
     pub fn fill_envelope(&mut self, draft: &mut Draft) {
-        let is_full = |draft: &Draft| {
-            draft.needs_receipt || draft.body.len() >= BODY_BYTES_FULL.min(draft.body_bytes_max)
+        let bytes_max = BODY_BYTES_FULL.min(draft.body_bytes_max);
+        // The other sessions keep half, because their acknowledgements may have to make room for the sessions with priority.
+        let priority_bytes_max = if self.send_queue.is_empty() {
+            bytes_max
+        } else {
+            bytes_max.div_ceil(2)
         };
-        while let Some(&index) = self.send_queue.front().filter(|_| !is_full(draft)) {
-            for _ in 0..REQUESTS_PER_TURN {
-                // A full envelope ends the turn. Otherwise a request that gets "retry later" stays first for ever,
-                // ahead of the acknowledgements that would make room for it.
-                if is_full(draft) {
-                    break;
-                }
-                let session = &self.sessions[index as usize];
-                let cursor = session.cursor;
-                if session.has_sendable_request(self.limits.session_window)
-                    && !self.exceeds_cap(session, cursor)
-                {
-                    let slot = &session.slots[(cursor - session.first_number) as usize];
-                    if slot.needs_receipt() && !draft.entries.is_empty() {
-                        return;
-                    }
-                    self.append_request(index, cursor, draft);
-                } else if session.needs_control {
-                    self.append_request(index, Entry::CONTROL, draft);
-                } else {
-                    break;
-                }
-            }
+        while let Some(&index) = self.priority_queue.front()
+            && self.append_turn(index, priority_bytes_max, draft)
+        {
+            self.priority_queue.pop_front();
+            self.end_turn(index);
+        }
+        while let Some(&index) = self.send_queue.front()
+            && self.append_turn(index, bytes_max, draft)
+        {
             self.send_queue.pop_front();
-            let session = &self.sessions[index as usize];
-            if !session.has_sendable_request(self.limits.session_window) {
-                self.sessions[index as usize].is_queued = false;
-            } else if self.exceeds_cap(session, session.cursor) {
-                self.capped_queue.push(index);
-            } else {
-                self.send_queue.push_back(index);
+            self.end_turn(index);
+        }
+    }
+
+    /// Appends requests of one session until `draft` has `bytes_max`. Returns false if the session keeps its turn for the next
+    /// envelope.
+    fn append_turn(&mut self, index: u32, bytes_max: usize, draft: &mut Draft) -> bool {
+        for request_count in 0..REQUESTS_PER_TURN {
+            // A full envelope ends the turn. Otherwise a request that gets "retry later" stays first for ever,
+            // ahead of the acknowledgements that would make room for it.
+            if draft.needs_receipt || draft.body.len() >= bytes_max {
+                return request_count > 0;
             }
+            let session = &self.sessions[index as usize];
+            let cursor = session.cursor;
+            if session.has_sendable_request(self.limits.session_window)
+                && !self.exceeds_cap(session, cursor)
+            {
+                let slot = &session.slots[(cursor - session.first_number) as usize];
+                if slot.needs_receipt() && !draft.entries.is_empty() {
+                    return false;
+                }
+                self.append_request(index, cursor, draft);
+            } else if session.needs_control {
+                self.append_request(index, Entry::CONTROL, draft);
+            } else {
+                break;
+            }
+        }
+        true
+    }
+
+    fn end_turn(&mut self, index: u32) {
+        let session = &self.sessions[index as usize];
+        if !session.has_sendable_request(self.limits.session_window) {
+            self.sessions[index as usize].is_queued = false;
+        } else if self.exceeds_cap(session, session.cursor) {
+            self.capped_queue.push(index);
+        } else {
+            self.enqueue_session(index);
         }
     }
 
     /// Lets the sessions that wait for the per-client cap send again, if there is room.
     pub fn release_capped(&mut self) {
         if !self.is_capped(self.cached_count) {
-            self.send_queue.extend(self.capped_queue.drain(..));
+            self.is_deferred_at_cap = false;
+            self.enqueue_capped();
+        }
+    }
+
+    /// Handles "retry later" in the log. A quota below `results_per_client_max` can defer requests without end.
+    fn note_deferral(&mut self) {
+        if !std::mem::replace(&mut self.is_deferred_at_cap, true) {
+            self.enqueue_capped();
+        }
+    }
+
+    fn enqueue_capped(&mut self) {
+        for index in std::mem::take(&mut self.capped_queue) {
+            self.enqueue_session(index);
         }
     }
 
     /// Puts one request into `draft`: the first unfinished one of the session of `entry`, or else of the session that
-    /// is next to send. It is next in its session, so the backups can time the primary on it.
+    /// is next to send. It is next in its session, so the backups can time the primary on it. One request of each
+    /// queued session with priority follows it.
     pub fn fill_probe(&mut self, entry: Option<Entry>, draft: &mut Draft) {
-        let Some(index) = entry
+        let probed_index = entry
             .map(|entry| entry.session_index)
-            .or(self.send_queue.front().copied())
-        else {
-            return;
-        };
+            .or(self.send_queue.front().copied());
+        if let Some(index) = probed_index {
+            self.append_first_request(index, draft);
+        }
+
+        let session_count = self.priority_queue.len().min(PROBED_PRIORITY_SESSIONS_MAX);
+        for _ in 0..session_count {
+            let index = self.priority_queue[0];
+            self.priority_queue.rotate_left(1);
+            let first_slot = self.sessions[index as usize].slots.front();
+            let is_exclusive = draft.needs_receipt || first_slot.is_some_and(Slot::needs_receipt);
+            if Some(index) != probed_index && (draft.entries.is_empty() || !is_exclusive) {
+                self.append_first_request(index, draft);
+            }
+        }
+    }
+
+    fn append_first_request(&mut self, index: u32, draft: &mut Draft) {
         let session = &self.sessions[index as usize];
         let number = session.first_number;
         let is_sendable =

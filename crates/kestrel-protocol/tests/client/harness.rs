@@ -19,6 +19,7 @@ use kestrel_protocol::ids::{
 };
 use kestrel_protocol::message::client::{ReceiptPart, Reply, ReplyHeader, ToClient, ToReplica};
 use kestrel_protocol::message::consensus::{LocalCommit, Statement};
+use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::signed::Signed;
 use kestrel_protocol::state_machine::{
@@ -187,6 +188,15 @@ impl Harness {
     }
 
     pub fn start_with(limits: Limits, tuning: Tuning, acknowledgement: Acknowledgement) -> Self {
+        Self::start_with_quotas(limits, None, tuning, acknowledgement)
+    }
+
+    pub fn start_with_quotas(
+        limits: Limits,
+        quotas: Option<Quotas>,
+        tuning: Tuning,
+        acknowledgement: Acknowledgement,
+    ) -> Self {
         let keys: Vec<_> = (0..7)
             .map(|index| SecretKey::from_seed(&[index; 32]))
             .collect();
@@ -205,7 +215,7 @@ impl Harness {
             }],
             limits,
             application: Vec::new(),
-            quotas: None,
+            quotas,
         };
         let cluster = Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap());
         let tuning = Tuning {

@@ -6,6 +6,7 @@ use kestrel_protocol::admin::REFUSAL_DELAY_US;
 use kestrel_protocol::client::{Acknowledgement, Command, RequestOptions, Tuning};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::ids::SessionId;
+use kestrel_protocol::quota::Quotas;
 
 use crate::harness::{CANCELLATION, Harness, MILLISECOND};
 
@@ -141,4 +142,79 @@ fn acknowledgements_of_idle_sessions_share_the_envelopes_of_other_sessions() {
         .open_session(SessionId(140), Acknowledgement::Explicit);
     harness.settle();
     assert_eq!(harness.list_positions(), []);
+}
+
+#[test]
+fn cancellation_is_sent_while_a_full_quota_defers_the_requests_of_another_session() {
+    let limits = Limits {
+        session_window: RESULT_COUNT_MAX,
+        results_per_client_max: RESULT_COUNT_MAX,
+        ..Limits::default()
+    };
+    let quotas = Quotas {
+        cached_results: 4,
+        ..Quotas::UNLIMITED
+    };
+    let mut harness = Harness::start_with_quotas(
+        limits,
+        Some(quotas),
+        Tuning::default(),
+        Acknowledgement::Explicit,
+    );
+    harness
+        .client
+        .open_session(OTHER_SESSION, Acknowledgement::OnDelivery);
+    harness.settle();
+    harness.submit(RESULT_COUNT_MAX as usize);
+    run_for(&mut harness, Duration::from_secs(2));
+    harness.output.deliveries.clear();
+
+    let command = Command {
+        operation: CANCELLATION,
+        token: 0,
+        options: RequestOptions::default(),
+    };
+    harness.client.submit(OTHER_SESSION, command).unwrap();
+    run_for(&mut harness, Duration::from_secs(2));
+    assert_eq!(harness.list_positions(), [(1, Some(4))]);
+}
+
+#[test]
+fn session_with_priority_sends_ahead_of_a_backlog_and_in_a_probe() {
+    for is_probing in [false, true] {
+        let tuning = Tuning {
+            in_flight_bytes_max: 1,
+            ..Tuning::default()
+        };
+        let mut harness =
+            Harness::start_with(Limits::default(), tuning, Acknowledgement::OnDelivery);
+        let busy_sessions = (200..220).map(SessionId);
+        for session in busy_sessions.clone().chain([OTHER_SESSION]) {
+            harness
+                .client
+                .open_session(session, Acknowledgement::OnDelivery);
+        }
+        harness.client.prioritize_session(OTHER_SESSION);
+        harness.settle();
+        for session in busy_sessions.cycle().take(10_000) {
+            harness.submit_with(session, RequestOptions::default());
+        }
+        let envelopes = harness.send_requests(0);
+
+        harness.submit_with(OTHER_SESSION, RequestOptions::default());
+        if !is_probing {
+            harness.complete(envelopes.clone());
+        }
+        harness.advance(Duration::from_secs(1));
+        let mut sent_envelopes = harness.take_envelopes().into_iter();
+        let next_envelope = sent_envelopes
+            .find(|sent| sent.get_digest() != envelopes[0].get_digest())
+            .unwrap();
+        assert!(
+            next_envelope
+                .iter_requests()
+                .any(|request| request.session == OTHER_SESSION),
+            "is_probing={is_probing}"
+        );
+    }
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_book::{
-    ClientTag, EventKind, ExtendedOperation, OperationResult, OrderChange, OrderUpdate, Request,
+    ClientTag, EventKind, ExtendedOperation, OperationResult, OrderChange, OrderUpdate,
+    RejectReason, Request,
 };
 use kestrel_client::ClientId;
 use kestrel_gateway::FixTag;
@@ -156,10 +157,13 @@ impl Simulation {
             });
             let is_true = match (execution_type, status) {
                 ("8", "8") => !entered_accounts.contains(account),
+                ("I", "8") if asked_account.is_empty() => {
+                    self.is_refused_after_lapse(index, account)
+                        && !entered_accounts.contains(account)
+                }
                 ("I", "8") => {
-                    !asked_account.is_empty()
-                        && (!is_same_day
-                            || !self.is_entered_before(index, asked_account, get_text(report, 60)))
+                    !is_same_day
+                        || !self.is_entered_before(index, asked_account, get_text(report, 60))
                 }
                 ("I", _) => {
                     (status == "A" || states.contains(&read_claim(report)[1..4]))
@@ -176,6 +180,14 @@ impl Simulation {
             require(is_true, || format!("a false answer: {}", report.0))?;
         }
         Ok(())
+    }
+
+    fn is_refused_after_lapse(&self, trader_index: usize, account: &str) -> bool {
+        self.world.get_cluster().get_events().iter().any(|(_, event)| {
+            matches!(&event.kind, EventKind::OrderUpdate(update)
+                if update.session == get_session_id(trader_index)
+                    && matches!(&update.change, OrderChange::Rejected { tag, reason: RejectReason::LeaseLapsed, .. } if get_account(tag) == account))
+        })
     }
 
     fn is_entered_before(&self, trader_index: usize, account: &str, time: &str) -> bool {

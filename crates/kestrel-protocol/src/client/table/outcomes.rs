@@ -55,6 +55,7 @@ impl SessionTable {
             }
             (Outcome::RetryLater, _) => {
                 self.flush_acknowledgements(None);
+                self.note_deferral();
                 self.handle_loss(entry, evidence.envelope, false);
             }
             (Outcome::Throttled, _) => {
