@@ -33,6 +33,7 @@ pub enum Task {
     Open(Arc<SharedSession>),
     Abandon(Arc<SharedSession>),
     Close(Arc<SharedSession>),
+    Prioritize(SessionId),
     /// The range indexes `Queue::operations`.
     Submit(Arc<SharedSession>, Range<usize>, RequestOptions),
     Void(Arc<SharedSession>, RequestNumber),
@@ -345,6 +346,7 @@ impl Dispatcher {
                 });
             }
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
+            Task::Prioritize(id) => client.prioritize_session(id),
             Task::ReportStreamStall => driver.report_stream_stall(0),
             Task::SendStreamRequest(replica, request) => {
                 driver.send_stream_request(0, replica, request)

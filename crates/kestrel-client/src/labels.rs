@@ -59,10 +59,13 @@ impl Session {
     /// with its `cl_ord_id`. With `keeps_account`, a replace gets the account of its order.
     pub fn submit_labeled(
         &self,
-        request: TaggedOperation,
+        mut request: TaggedOperation,
         keeps_account: bool,
         options: RequestOptions,
     ) -> Result<Pending, Error> {
+        if let Operation::New(order) = &mut request.operation {
+            order.needs_lease |= self.client.get_leases().has_lease(self.get_id());
+        }
         let extended = ExtendedOperation::Tagged(request.clone());
         if !matches!(request.operation, Operation::New(_) | Operation::Replace(_)) {
             return self.submit_with(&extended, options);

@@ -1,22 +1,28 @@
 //! Cancel on disconnect.
 
+use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Waker;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use kestrel_book::{MarketOperation, OperationResult, Request};
+use kestrel_book::{ExtendedOperation, MarketOperation, OperationResult, RejectReason, Request};
 use kestrel_protocol::ids::RulesVersion;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
+use crate::background::Task;
 use crate::{
-    Client, Error, NotSent, Operation, Pending, Rejection, Session, SessionError, SessionId,
-    UnknownCause,
+    Client, Error, NotSent, Operation, Pending, Rejection, RequestNumber, Session,
+    SessionError, SessionId, UnknownCause,
 };
 
 /// The book's shortest lease allows for this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long an ending that cancels the orders waits for the session's earlier requests. The book refuses the orders among
+/// those that arrive later.
+const CANCELLATION_DELAY_MAX: Duration = Duration::from_secs(1);
 /// The renewals use the protected session's id plus this offset, modulo 2^32. They thus take no request number from the
 /// orders and do not wait behind them, and only processes that protect the same session shut each other out.
 /// It is 2^32 divided by the golden ratio, because the ids that applications choose often differ by round numbers.
@@ -25,7 +31,7 @@ pub(crate) const RENEWAL_SESSION_OFFSET: u32 = 2_654_435_769;
 /// Why a [`SessionLease`] has not kept its session's orders, or no longer keeps them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LeaseLoss {
-    /// The renewal that found this has armed the lease again, so orders that were in flight are protected.
+    /// The client arms it again. An order that was in flight is either refused or protected.
     #[error("the lease lapsed, or another process ended it")]
     Lapsed,
     /// A later call of this client has armed the same session.
@@ -42,23 +48,44 @@ pub enum LeaseLoss {
     Closed,
 }
 
-/// The first loss of one lease. Its address identifies that lease.
-type LossCell = Arc<SetOnce<LeaseLoss>>;
+/// The state of one lease. Its address identifies that lease.
+#[derive(Default)]
+struct LeaseState {
+    first_loss: SetOnce<LeaseLoss>,
+    /// The application has received the lease, and has not ended it.
+    is_held: AtomicBool,
+    /// It has been ended, or its arming was dropped, and its last request has not been submitted.
+    is_ending: AtomicBool,
+    /// Set when it leaves the table.
+    removal: SetOnce<()>,
+}
 
 /// For each protected session, the lease that the application holds, if any, followed by the unfinished armings.
-type SessionLeases = HashMap<SessionId, Vec<LossCell>>;
+type SessionLeases = HashMap<SessionId, Vec<Arc<LeaseState>>>;
 
 /// The leases of one client that have not been replaced.
 #[derive(Default)]
 pub(crate) struct LeaseTable {
     leases: Mutex<SessionLeases>,
     /// Until it is set, a submission need not lock `leases`.
-    has_lost_lease: AtomicBool,
+    has_armed: AtomicBool,
 }
 
 impl LeaseTable {
     fn lock_leases(&self) -> MutexGuard<'_, SessionLeases> {
         self.leases.lock().expect("no holder of the lock panics")
+    }
+
+    fn find_held_lease(&self, session: SessionId) -> Option<Arc<LeaseState>> {
+        if !self.has_armed.load(Ordering::Relaxed) {
+            return None;
+        }
+        let state = self.lock_leases().get(&session)?.first().cloned();
+        state.filter(|state| state.is_held.load(Ordering::Relaxed))
+    }
+
+    pub fn has_lease(&self, session: SessionId) -> bool {
+        self.find_held_lease(session).is_some()
     }
 
     /// Fails if `operation` is a new order or a replace, and the lease of `session` is lost.
@@ -67,25 +94,45 @@ impl LeaseTable {
         session: SessionId,
         operation: &impl Operation,
     ) -> Result<(), NotSent> {
-        if !self.has_lost_lease.load(Ordering::Relaxed) {
-            return Ok(());
-        }
-        let loss = self
-            .lock_leases()
-            .get(&session)
-            .and_then(|cells| cells.first()?.get().copied());
-        match loss {
+        let lease = self.find_held_lease(session);
+        match lease.and_then(|state| state.first_loss.get().copied()) {
             Some(loss) if is_order_entry(operation) => Err(NotSent::LeaseLost(session, loss)),
             _ => Ok(()),
         }
     }
+
+    /// Returns `operation` with `needs_lease` set, if it is a new order and `session` has a lease.
+    pub fn encode_protected_order(
+        &self,
+        session: SessionId,
+        operation: &impl Operation,
+    ) -> Option<Vec<u8>> {
+        self.find_held_lease(session)?;
+        let mut request = decode_request(operation)?;
+        let operation = match &mut request {
+            Request::Basic(operation) => operation,
+            Request::Extended(extended) => match &mut **extended {
+                ExtendedOperation::Tagged(tagged) => &mut tagged.operation,
+                _ => return None,
+            },
+        };
+        let kestrel_book::Operation::New(order) = operation else {
+            return None;
+        };
+        order.needs_lease = true;
+        Some(request.encode())
+    }
+}
+
+fn decode_request<T: Operation>(operation: &T) -> Option<Request> {
+    let mut bytes = Vec::new();
+    operation.encode_into(&mut bytes);
+    Request::decode(&bytes, RulesVersion::CURRENT).filter(|_| !T::IS_ADMINISTRATIVE)
 }
 
 fn is_order_entry(operation: &impl Operation) -> bool {
-    let mut bytes = Vec::new();
-    operation.encode_into(&mut bytes);
     matches!(
-        Request::decode(&bytes, RulesVersion::CURRENT).and_then(|request| request.get_operation()),
+        decode_request(operation).and_then(|request| request.get_operation()),
         Some(kestrel_book::Operation::New(_) | kestrel_book::Operation::Replace(_))
     )
 }
@@ -96,7 +143,7 @@ struct Renewer {
     renewal_session: Session,
     protected_session: SessionId,
     timeout_us: u64,
-    loss: LossCell,
+    state: Arc<LeaseState>,
 }
 
 impl Renewer {
@@ -112,11 +159,11 @@ impl Renewer {
     /// locked meanwhile, so a submission in `update` precedes those of a later arming.
     fn update_leases<T>(
         &self,
-        update: impl FnOnce(&mut Vec<LossCell>, usize) -> Result<T, Error>,
+        update: impl FnOnce(&mut Vec<Arc<LeaseState>>, usize) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut leases = self.get_table().lock_leases();
         let cells = leases.entry(self.protected_session).or_default();
-        let result = match cells.iter().position(|cell| Arc::ptr_eq(cell, &self.loss)) {
+        let result = match cells.iter().position(|cell| Arc::ptr_eq(cell, &self.state)) {
             Some(index) => update(cells, index),
             None => Err(self.create_replaced_error()),
         };
@@ -126,10 +173,30 @@ impl Renewer {
         result
     }
 
-    fn submit_renewal(&self) -> Result<Pending, Error> {
-        let operation = MarketOperation::RenewSessionLease {
-            session: self.protected_session,
-            timeout_us: self.timeout_us,
+    /// Removes this lease, and calls `finish` with the session's other leases while the table is still locked.
+    fn remove_lease<T>(
+        &self,
+        finish: impl FnOnce(&[Arc<LeaseState>]) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.update_leases(|cells, index| {
+            _ = cells.remove(index).removal.set(());
+            finish(cells)
+        })
+    }
+
+    /// Without `may_arm`, the request has no effect after a lapse, however long the network has delayed it.
+    fn submit_renewal(&self, may_arm: bool) -> Result<Pending, Error> {
+        let (session, timeout_us) = (self.protected_session, self.timeout_us);
+        let operation = if may_arm {
+            MarketOperation::RenewSessionLease {
+                session,
+                timeout_us,
+            }
+        } else {
+            MarketOperation::ExtendSessionLease {
+                session,
+                timeout_us,
+            }
         };
         self.update_leases(|_, _| self.renewal_session.submit_unlimited(&operation))
     }
@@ -137,8 +204,48 @@ impl Renewer {
     fn replace_earlier_leases(&self) -> Result<(), Error> {
         self.update_leases(|cells, index| {
             for cell in cells.drain(..index) {
-                _ = cell.set(LeaseLoss::Replaced);
+                _ = cell.first_loss.set(LeaseLoss::Replaced);
+                _ = cell.removal.set(());
             }
+            self.state.is_held.store(true, Ordering::Relaxed);
+            self.get_table().has_armed.store(true, Ordering::Relaxed);
+            Ok(())
+        })
+    }
+
+    fn finish_ending(&self, cancels_orders: bool) -> Result<Pending, Error> {
+        self.remove_lease(|others| {
+            if others
+                .iter()
+                .any(|other| !other.is_ending.load(Ordering::Relaxed))
+            {
+                return Err(self.create_replaced_error());
+            }
+            self.submit_end(cancels_orders)
+        })
+    }
+
+    /// Reverts the request `arming` of a call that has failed or was dropped, unless another lease renews it.
+    async fn revert_arming(self, arming: Pending) -> Result<(), Error> {
+        let result = arming.await.and_then(|response| response.get_book_result());
+        let is_renewed = |other: &Arc<LeaseState>| {
+            !matches!(other.first_loss.get(), Some(LeaseLoss::SessionFailed(_)))
+        };
+        self.remove_lease(|others| {
+            match result {
+                _ if others.iter().any(is_renewed) => return Ok(()),
+                Ok(OperationResult::Applied) => self.submit_end(false)?.discard(),
+                // The lease is that of a holder that is gone, so it must lapse, and not only after this call's timeout.
+                Ok(_) => {
+                    let operation = MarketOperation::ExtendSessionLease {
+                        session: self.protected_session,
+                        timeout_us: 0,
+                    };
+                    self.renewal_session.submit_unlimited(&operation)?.discard();
+                }
+                Err(_) => {}
+            }
+            self.renewal_session.begin_closing();
             Ok(())
         })
     }
@@ -156,13 +263,17 @@ impl Renewer {
 
     async fn run_renewals(self) {
         let mut submitted_at = Instant::now();
+        let mut has_lapsed = false;
         loop {
-            sleep_until(submitted_at + RENEWAL_INTERVAL).await;
+            if !has_lapsed {
+                sleep_until(submitted_at + RENEWAL_INTERVAL).await;
+            }
             submitted_at = Instant::now();
-            let result = async { self.submit_renewal()?.await?.get_book_result() }.await;
+            let result = async { self.submit_renewal(has_lapsed)?.await?.get_book_result() }.await;
+            has_lapsed = result == Err(Rejection::Book(RejectReason::LeaseLapsed).into());
             match result {
-                Ok(OperationResult::SessionLeaseExtended) => {}
-                Ok(_) => self.report_loss(LeaseLoss::Lapsed),
+                _ if has_lapsed => self.report_loss(LeaseLoss::Lapsed),
+                Ok(_) => {}
                 Err(Error::Rejected(rejection)) => self.report_loss(LeaseLoss::Rejected(rejection)),
                 Err(
                     Error::NotSent(NotSent::SessionFailed(error))
@@ -178,10 +289,7 @@ impl Renewer {
     }
 
     fn report_loss(&self, loss: LeaseLoss) {
-        self.get_table()
-            .has_lost_lease
-            .store(true, Ordering::Relaxed);
-        if self.loss.set(loss).is_ok() {
+        if self.state.first_loss.set(loss).is_ok() {
             tracing::warn!(session = %self.protected_session, %loss, "cancel on disconnect is lost");
         }
     }
@@ -191,13 +299,22 @@ impl Client {
     /// Arms the lease of `session`, and returns once it is in effect. The book raises `timeout` to its minimum, 7 s by
     /// default. It replaces an earlier lease of that session, of this process or another.
     ///
-    /// If it fails or is dropped, this client's earlier [`SessionLease`] stays as it is, with its loss. The client
-    /// disarms the lease again unless that one still renews it.
+    /// If it fails or is dropped, this client's earlier [`SessionLease`] stays as it is, with its loss. Without one,
+    /// the client disarms a lease that this call has armed, and lets the lease of an earlier holder lapse.
     pub async fn arm_cancel_on_disconnect(
         &self,
         session: SessionId,
         timeout: Duration,
     ) -> Result<SessionLease, Error> {
+        let request_timeout = self.get_options().request_timeout;
+        let earlier_leases = self.get_leases().lock_leases().get(&session).cloned();
+        for state in earlier_leases.unwrap_or_default() {
+            if state.is_ending.load(Ordering::Relaxed) {
+                let removal = tokio::time::timeout(request_timeout, state.removal.wait()).await;
+                removal.map_err(|_| self.explain_timeout(RequestNumber(0), request_timeout))?;
+            }
+        }
+
         let renewal_id = SessionId(session.0.wrapping_add(RENEWAL_SESSION_OFFSET));
         let renewer = Renewer {
             renewal_session: self
@@ -205,27 +322,27 @@ impl Client {
                 .await?,
             protected_session: session,
             timeout_us: timeout.as_micros().try_into().unwrap_or(u64::MAX),
-            loss: LossCell::default(),
+            state: Arc::default(),
         };
+        self.get_mailbox().queue_task(Task::Prioritize(renewal_id));
         self.get_leases()
             .lock_leases()
             .entry(session)
             .or_default()
-            .push(renewer.loss.clone());
+            .push(renewer.state.clone());
         let mut lease = SessionLease {
             renewer: renewer.clone(),
-            is_arming: true,
+            arming: None,
         };
 
-        let request_timeout = self.get_options().request_timeout;
-        renewer
-            .submit_renewal()?
-            .wait(request_timeout)
+        let arming = lease.arming.insert(renewer.submit_renewal(true)?);
+        arming
+            .peek_result(request_timeout)
             .await?
             .get_book_result()?;
+        lease.arming = None;
         renewer.replace_earlier_leases()?;
         self.get_tasks().spawn_task(renewer.run_renewals());
-        lease.is_arming = false;
         Ok(lease)
     }
 }
@@ -238,8 +355,8 @@ impl Client {
 #[must_use = "dropping it lets the lease lapse"]
 pub struct SessionLease {
     renewer: Renewer,
-    /// The application has not received this value.
-    is_arming: bool,
+    /// The first renewal, until the application has received this value.
+    arming: Option<Pending>,
 }
 
 impl SessionLease {
@@ -259,7 +376,8 @@ impl SessionLease {
     pub fn get_loss(&self) -> Option<LeaseLoss> {
         let is_closed = self.renewer.renewal_session.client.is_closed();
         self.renewer
-            .loss
+            .state
+            .first_loss
             .get()
             .copied()
             .or(is_closed.then_some(LeaseLoss::Closed))
@@ -269,35 +387,72 @@ impl SessionLease {
     pub async fn wait_for_loss(&self) -> LeaseLoss {
         tokio::select! {
             biased;
-            loss = self.renewer.loss.wait() => *loss,
+            loss = self.renewer.state.first_loss.wait() => *loss,
             () = self.renewer.renewal_session.client.wait_until_closed() => LeaseLoss::Closed,
         }
     }
 
-    /// Disarms the lease, even if the future is dropped. The session's orders stay, unless `cancels_orders` is set.
+    /// Disarms the lease after the requests that its session has submitted, even if the future is dropped. The session's
+    /// orders stay, unless `cancels_orders` is set.
     pub fn end(self, cancels_orders: bool) -> impl Future<Output = Result<(), Error>> {
-        let pending = self.renewer.update_leases(|cells, index| {
-            cells.remove(index);
-            if !cells.is_empty() {
-                return Err(self.renewer.create_replaced_error());
-            }
-            self.renewer.submit_end(cancels_orders)
+        let renewer = self.renewer.clone();
+        renewer.state.is_held.store(false, Ordering::Relaxed);
+        renewer.state.is_ending.store(true, Ordering::Relaxed);
+        let client = renewer.renewal_session.client.clone();
+        let number = renewer.renewal_session.get_next_number();
+
+        let session = client
+            .lock_sessions()
+            .get(&renewer.protected_session)
+            .cloned();
+        let barrier = session.and_then(|session| {
+            let end = session.lock_results().get_next_number();
+            let completion = session.lock_results().poll_completion(end, Waker::noop());
+            completion.is_pending().then_some((session, end))
         });
-        let client = &self.renewer.renewal_session.client;
-        let timeout = client.get_options().request_timeout;
-        async move { pending?.wait(timeout).await?.get_book_result().map(drop) }
+        let task = match barrier {
+            None => {
+                let pending = renewer.finish_ending(cancels_orders);
+                client.get_tasks().spawn_task(async move { pending?.await })
+            }
+            Some((session, end)) => client.get_tasks().spawn_task(async move {
+                let completion =
+                    poll_fn(|context| session.lock_results().poll_completion(end, context.waker()));
+                let delay_max = if cancels_orders {
+                    CANCELLATION_DELAY_MAX
+                } else {
+                    Duration::MAX
+                };
+                _ = tokio::time::timeout(delay_max, completion).await;
+                renewer.finish_ending(cancels_orders)?.await
+            }),
+        };
+
+        let was_closed = client.is_closed();
+        async move {
+            let timeout = client.get_options().request_timeout;
+            match tokio::time::timeout(timeout, task).await {
+                Ok(Ok(response)) => response?.get_book_result().map(drop),
+                _ if was_closed => Err(NotSent::Closed.into()),
+                Ok(Err(_)) => Err(Error::OutcomeUnknown {
+                    number,
+                    cause: UnknownCause::Closed,
+                }),
+                Err(_) => Err(client.explain_timeout(number, timeout)),
+            }
+        }
     }
 }
 
 impl Drop for SessionLease {
     fn drop(&mut self) {
-        let is_renewed = |cell: &LossCell| !matches!(cell.get(), Some(LeaseLoss::SessionFailed(_)));
-        _ = self.renewer.update_leases(|cells, index| {
-            cells.remove(index);
-            if self.is_arming && !cells.iter().any(is_renewed) {
-                self.renewer.submit_end(false)?.discard();
-            }
-            Ok(())
-        });
+        let renewer = &self.renewer;
+        if let Some(arming) = self.arming.take() {
+            renewer.state.is_ending.store(true, Ordering::Relaxed);
+            let tasks = renewer.renewal_session.client.get_tasks();
+            tasks.spawn_task(renewer.clone().revert_arming(arming));
+        } else if !renewer.state.is_ending.load(Ordering::Relaxed) {
+            _ = renewer.remove_lease(|_| Ok(()));
+        }
     }
 }

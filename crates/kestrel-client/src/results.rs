@@ -90,7 +90,7 @@ impl SharedSession {
         if let Some(request) = std::mem::take(&mut results.deferred).front() {
             results.sent_through = results.sent_through.min(request.number.0 - 1);
         }
-        results.wake_lookup_task();
+        results.wake_tasks();
         results
             .cells
             .iter_mut()
@@ -157,6 +157,8 @@ pub struct Results {
     /// The latest requests, if the first of them waits for a lookup. They count toward `Tuning::backlog_max`.
     pub deferred: VecDeque<DeferredRequest>,
     lookup_waker: Option<Waker>,
+    /// The task that ends the lease of this session.
+    ending_waker: Option<Waker>,
 }
 
 impl Results {
@@ -258,10 +260,18 @@ impl Results {
         Poll::Ready(number)
     }
 
-    fn wake_lookup_task(&mut self) {
-        if let Some(waker) = self.lookup_waker.take() {
-            waker.wake();
+    /// Is ready once the requests before `end` have completed, or the session has ended.
+    pub fn poll_completion(&mut self, end: RequestNumber, waker: &Waker) -> Poll<()> {
+        if self.completed_through + 1 < end.0 && self.ending.is_none() {
+            self.ending_waker = Some(waker.clone());
+            return Poll::Pending;
         }
+        Poll::Ready(())
+    }
+
+    fn wake_tasks(&mut self) {
+        let wakers = [self.lookup_waker.take(), self.ending_waker.take()];
+        wakers.into_iter().flatten().for_each(Waker::wake);
     }
 
     fn get_cell(&mut self, number: RequestNumber) -> Option<&mut Cell> {
@@ -272,7 +282,7 @@ impl Results {
     /// Stores the next response, and returns the task that waits for it.
     pub fn complete(&mut self, mut response: Response) -> Option<Waker> {
         self.completed_through = response.number.0;
-        self.wake_lookup_task();
+        self.wake_tasks();
         let cell = self.get_cell(response.number)?;
         response.rejection = cell.rejection.or(response.rejection);
         cell.response = Some(response).filter(|_| cell.claim != Claim::Released);

@@ -13,7 +13,7 @@ use kestrel_protocol::request::SessionError;
 use crate::background::Task;
 use crate::labels::{DeferredOperation, DeferredRequest};
 use crate::results::{Claim, Ending, Results, SharedSession};
-use crate::{Client, Error, Operation, Rejection, Response};
+use crate::{Client, Error, Operation, RawOperation, Rejection, Response};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
 ///
@@ -102,8 +102,13 @@ impl Session {
         mut options: RequestOptions,
     ) -> Result<Pending, Error> {
         options.is_administrative |= T::IS_ADMINISTRATIVE;
+        let leases = self.client.get_leases();
+        let protected_order = leases.encode_protected_order(self.get_id(), operation);
         let mut results = self.admit_submission(operation)?;
-        self.queue_request(&mut results, operation, options)
+        match protected_order {
+            Some(bytes) => self.queue_request(&mut results, &RawOperation(&bytes), options),
+            None => self.queue_request(&mut results, operation, options),
+        }
     }
 
     /// Queues the next request of a lease, even if the backlog is full. Its result is discarded on drop.

@@ -122,6 +122,88 @@ async fn dropped_arming_keeps_the_earlier_lease_and_its_loss() {
     assert!(session.submit(&create_order(1)).is_ok());
 }
 
+fn submit_labeled_order(session: &Session, id: u64) -> kestrel_client::Pending {
+    let request = TaggedOperation {
+        term: 0,
+        operation: create_order(id),
+        replaces_as_post_only: false,
+        tag: ClientTag::new(b"11=a\x01").unwrap(),
+    };
+    session
+        .submit_labeled(request, false, RequestOptions::default())
+        .unwrap()
+}
+
+#[tokio::test]
+async fn order_that_follows_the_end_of_its_lease_is_refused() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    let _lease = arm_lease(&client, &session).await;
+    let ending = MarketOperation::EndSessionLease {
+        session: session.get_id(),
+        cancels_orders: true,
+    };
+    // The requests before the ending keep the client from learning of it before the orders are submitted.
+    (10..2000).for_each(|id| session.submit(&create_order(id)).unwrap().discard());
+    session.submit(&ending).unwrap().discard();
+    for pending in [
+        session.submit(&create_order(1)).unwrap(),
+        submit_labeled_order(&session, 2),
+    ] {
+        let result: OperationResult = pending.await.unwrap().decode().unwrap();
+        assert_eq!(result.get_reject_reason(), Some(RejectReason::LeaseLapsed));
+    }
+}
+
+#[tokio::test]
+async fn ending_follows_the_earlier_orders_of_its_session_and_precedes_the_next_arming() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    for (id, cancels_orders) in [(1, false), (3, true)] {
+        let lease = arm_lease(&client, &session).await;
+        submit_labeled_order(&session, id).await.unwrap();
+        session.cancel_orders(None, None).await.unwrap();
+        // The reused label defers the order until a lookup has finished.
+        let pending = submit_labeled_order(&session, id + 1);
+        drop(lease.end(cancels_orders));
+        arm_lease(&client, &session).await.end(false).await.unwrap();
+
+        pending.await.unwrap();
+        assert_eq!(
+            session.cancel_orders(None, None).await,
+            Ok(u64::from(!cancels_orders))
+        );
+    }
+}
+
+#[tokio::test]
+async fn dropped_arming_lets_the_lease_of_an_earlier_holder_lapse() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    let lease = client
+        .arm_cancel_on_disconnect(session.get_id(), Duration::ZERO)
+        .await;
+    session.execute(&create_order(1)).await.unwrap();
+    drop(lease.unwrap());
+
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let arming = client.arm_cancel_on_disconnect(session.get_id(), Duration::ZERO);
+    drop(Box::pin(arming).as_mut().poll(&mut context));
+    let cancellation = async {
+        while !session
+            .list_orders(session.get_id())
+            .await
+            .unwrap()
+            .is_empty()
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(2 * TIMEOUT, cancellation)
+        .await
+        .unwrap();
+}
+
 #[tokio::test]
 async fn label_lookups_end_no_lease_among_sessions_with_round_ids() {
     let fixture = Fixture::start(|_| {});
