@@ -1,11 +1,13 @@
 //! Converts the client's errors to the exceptions of `kestrel.errors`.
 
+use kestrel_book::RejectReason;
 use kestrel_client::{Error, NotSent, Rejection, Response, StreamError as RustStreamError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use pythonize::pythonize;
 
 pyo3::import_exception!(kestrel.errors, ConfigurationError);
+pyo3::import_exception!(kestrel.errors, InFlightLeaseLostError);
 pyo3::import_exception!(kestrel.errors, LeaseLostError);
 pyo3::import_exception!(kestrel.errors, NotSentError);
 pyo3::import_exception!(kestrel.errors, OutcomeUnknownError);
@@ -37,6 +39,9 @@ pub fn convert_error(py: Python<'_>, error: Error, response: Option<&Response>) 
             let position = response.and_then(|response| Some(response.position?.0));
             let receipt = response.and_then(|response| encode_receipt(py, response));
             match format_reason(py, rejection) {
+                Ok(reason) if rejection == Rejection::Book(RejectReason::LeaseLapsed) => {
+                    InFlightLeaseLostError::new_err((message, reason, position, receipt))
+                }
                 Ok(reason) => RejectedError::new_err((message, reason, position, receipt)),
                 Err(error) => error,
             }

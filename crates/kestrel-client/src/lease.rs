@@ -1,7 +1,7 @@
 //! Cancel on disconnect.
 
 use std::future::poll_fn;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Waker;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::background::Task;
 use crate::{
-    Client, Error, NotSent, Operation, Pending, Rejection, RequestNumber, Session,
+    Client, Error, NotSent, Operation, Pending, Rejection, RequestNumber, Response, Session,
     SessionError, SessionId, UnknownCause,
 };
 
@@ -54,10 +54,20 @@ struct LeaseState {
     first_loss: SetOnce<LeaseLoss>,
     /// The application has received the lease, and has not ended it.
     is_held: AtomicBool,
+    /// The protected session's requests from this number on were submitted under it.
+    first_number: AtomicU64,
     /// It has been ended, or its arming was dropped, and its last request has not been submitted.
     is_ending: AtomicBool,
     /// Set when it leaves the table.
     removal: SetOnce<()>,
+}
+
+impl LeaseState {
+    fn report_loss(&self, session: SessionId, loss: LeaseLoss) {
+        if self.first_loss.set(loss).is_ok() {
+            tracing::warn!(%session, %loss, "cancel on disconnect is lost");
+        }
+    }
 }
 
 /// For each protected session, the lease that the application holds, if any, followed by the unfinished armings.
@@ -98,6 +108,17 @@ impl LeaseTable {
         match lease.and_then(|state| state.first_loss.get().copied()) {
             Some(loss) if is_order_entry(operation) => Err(NotSent::LeaseLost(session, loss)),
             _ => Ok(()),
+        }
+    }
+
+    /// Records the loss that `response` shows, so that the application never sees the refusal before the loss.
+    pub fn note_response(&self, session: SessionId, response: &Response) {
+        if let Some(state) = self.find_held_lease(session)
+            && response.number.0 >= state.first_number.load(Ordering::Relaxed)
+            && let Ok(result) = response.decode::<OperationResult>()
+            && result.get_reject_reason() == Some(RejectReason::LeaseLapsed)
+        {
+            state.report_loss(session, LeaseLoss::Lapsed);
         }
     }
 
@@ -179,8 +200,11 @@ impl Renewer {
         finish: impl FnOnce(&[Arc<LeaseState>]) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.update_leases(|cells, index| {
-            _ = cells.remove(index).removal.set(());
-            finish(cells)
+            let state = cells.remove(index);
+            let result = finish(cells);
+            // The next arming must see whether the renewals' session is closing.
+            _ = state.removal.set(());
+            result
         })
     }
 
@@ -289,9 +313,7 @@ impl Renewer {
     }
 
     fn report_loss(&self, loss: LeaseLoss) {
-        if self.state.first_loss.set(loss).is_ok() {
-            tracing::warn!(session = %self.protected_session, %loss, "cancel on disconnect is lost");
-        }
+        self.state.report_loss(self.protected_session, loss);
     }
 }
 
@@ -341,6 +363,13 @@ impl Client {
             .await?
             .get_book_result()?;
         lease.arming = None;
+        let protected_session = self.lock_sessions().get(&session).cloned();
+        let first_number =
+            protected_session.map_or(0, |session| session.lock_results().get_next_number().0);
+        renewer
+            .state
+            .first_number
+            .store(first_number, Ordering::Relaxed);
         renewer.replace_earlier_leases()?;
         self.get_tasks().spawn_task(renewer.run_renewals());
         Ok(lease)

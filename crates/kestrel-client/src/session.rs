@@ -337,7 +337,15 @@ impl Pending {
             results.poll_response(self.number, Claim::Pending, context.waker())
         });
         let result = tokio::time::timeout(timeout, result).await;
+        if let Ok(Ok(response)) = &result {
+            self.note_response(response);
+        }
         result.unwrap_or_else(|_| Err(self.session.client.explain_timeout(self.number, timeout)))
+    }
+
+    fn note_response(&self, response: &Response) {
+        let leases = self.session.client.get_leases();
+        leases.note_response(self.session.get_id(), response);
     }
 
     /// See [`Session::void`].
@@ -373,6 +381,9 @@ impl Future for Pending {
         let output = self.session.update_results(|results| {
             results.poll_response(self.number, Claim::Released, context.waker())
         });
+        if let Poll::Ready(Ok(response)) = &output {
+            self.note_response(response);
+        }
         if output.is_ready() {
             self.claim_on_drop = None;
         }

@@ -11,6 +11,7 @@ from . import aio
 from .blocking import Client, DepthFeed, Pending, Session, Stream, connect
 from .errors import (
     ConfigurationError,
+    InFlightLeaseLostError,
     KestrelError,
     LeaseLostError,
     NotSentError,
@@ -49,6 +50,7 @@ __all__ = [
     "DropCopy",
     "Event",
     "Execution",
+    "InFlightLeaseLostError",
     "KestrelError",
     "KillSwitch",
     "LeaseLostError",

@@ -35,6 +35,10 @@ class RejectedError(KestrelError):
         self.receipt = receipt
 
 
+class InFlightLeaseLostError(RejectedError, LeaseLostError):
+    """The book refused an order that was sent before this process had learned that its lease was lost."""
+
+
 class OutcomeUnknownError(KestrelError):
     """Request `number` may have executed, or may still execute. Submitting it again could execute it twice."""
 

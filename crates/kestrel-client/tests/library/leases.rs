@@ -229,3 +229,21 @@ async fn label_lookups_end_no_lease_among_sessions_with_round_ids() {
         lease.end(false).await.unwrap();
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: another process's session ends the lease")]
+async fn known_issue_session_with_the_id_of_the_renewals_ends_the_lease() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    let lease = arm_lease(&client, &session).await;
+    let colliding_id = SessionId(session.get_id().0.wrapping_add(2_654_435_769));
+    let other_process = connect_with_backlog(&fixture, 1);
+    other_process
+        .open_session(colliding_id, Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    assert!(
+        lease.end(false).await.is_ok(),
+        "known issue: another process's session ends the lease"
+    );
+}

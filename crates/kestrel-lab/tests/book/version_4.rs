@@ -439,3 +439,41 @@ fn known_issue_depth_shows_orders_that_await_removal() {
         "known issue: the depth shows expired orders"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a misspelled mass cancel succeeds")]
+fn known_issue_mass_cancel_of_a_misspelled_symbol_succeeds_where_any_symbol_is_accepted() {
+    let mut venue = Venue::create_default();
+    venue.rest_sells(0, 1, TimeInForce::Gtc);
+    let mass_cancel = Operation::MassCancel {
+        symbol: "AA".parse().ok(),
+        side: None,
+        start: None,
+    };
+    let (result, _) = venue.trade(0, mass_cancel);
+    assert!(
+        !result.is_accepted(),
+        "known issue: a misspelled mass cancel succeeds"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: UTC+9 counts westward")]
+fn known_issue_stored_time_zone_with_a_misleading_sign_stays_in_force() {
+    let schedule = Schedule {
+        time_zone: "UTC+9".to_owned(),
+        open: "09:00".parse().unwrap(),
+        close: "15:00".parse().unwrap(),
+        ..Schedule::default()
+    };
+    let mut venue = Venue::new(
+        MarketRules {
+            schedule,
+            ..MarketRules::default()
+        },
+        Mode::Final,
+    );
+    venue.set_time("2027-01-11T10:00:00+09:00");
+    let status = venue.books.book.get_market_status().unwrap();
+    assert!(status.is_open, "known issue: UTC+9 counts westward");
+}
