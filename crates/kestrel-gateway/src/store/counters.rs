@@ -150,6 +150,8 @@ pub struct Counters {
     pub mass_cancel_end_position: Position,
     /// A hash of the `comp_id` of the trader that owns the session's orders and reports.
     pub trader_hash: Option<u64>,
+    /// The `activity_time` of a state from before format version 5, until its pending orders have their expiries.
+    pub undated_request_time: Option<Timestamp>,
     /// The key from which the session has last moved.
     pub predecessor: Option<ClientId>,
     /// A note has shown that a trader has logged on to another state directory.
@@ -235,6 +237,7 @@ impl From<CountersV4> for Counters {
             applied_cursor: old.applied_cursor,
             reported_cursor: old.reported_cursor,
             end_position,
+            undated_request_time: Some(old.activity_time),
             recorded_position: old.sequence_start_time.and(Some(end_position)),
             forgotten_use: old.has_incomplete_history.then_some(UseTime {
                 time: old.activity_time,

@@ -2,7 +2,6 @@
 
 use kestrel_book::{
     ClientOrderId, ClientTag, NewOrder, Operation, OrderLabels, Replacement, SelfTradePrevention,
-    TimeInForce,
 };
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
@@ -75,6 +74,16 @@ impl<'a> Request<'a> {
             .flatten()
             .fold(self.now, Timestamp::min);
         Some(Timestamp(start_time.0 + age_max_us))
+    }
+
+    /// Returns the earliest time that the message gives its original, if it is a resend.
+    fn find_original_time(&self) -> Option<Timestamp> {
+        let is_resend = self.message.is_flag_set(tag::POSS_RESEND)
+            || self.message.is_flag_set(tag::POSS_DUP_FLAG);
+        let tags = is_resend.then_some([tag::ORIG_SENDING_TIME, tag::TRANSACT_TIME])?;
+        tags.into_iter()
+            .filter_map(|tag| self.message.get_time(tag))
+            .min()
     }
 
     fn build_tag(&self, account: &[u8], spare_bytes: usize) -> Result<ClientTag, Refusal> {
@@ -406,25 +415,16 @@ fn parse_new_order(request: &Request<'_>, id: ClientOrderId) -> Result<PendingRe
         self_trade_prevention: prevention.unwrap_or(SelfTradePrevention::Off),
         ..parse_order(request.message, id)?
     };
-    let is_for_one_day = order.price.is_none()
-        || matches!(
-            order.time_in_force,
-            TimeInForce::Day | TimeInForce::Ioc | TimeInForce::Fok
-        );
-    let original_time = request.message.get_time(tag::ORIG_SENDING_TIME);
-    let deadline = request
-        .venue_day
-        .find_order_deadline(request.now, original_time);
-    let expiries = [
-        request.compute_expiry(),
-        deadline.filter(|_| is_for_one_day),
-    ];
-    Ok(PendingRequest {
+    let mut pending = PendingRequest {
         operation: Operation::New(order),
         replaces_as_post_only: false,
         tag: request.build_tag(request.get_value(tag::ACCOUNT), 0)?,
-        expiry: expiries.into_iter().flatten().min(),
-    })
+        expiry: request.compute_expiry(),
+    };
+    request
+        .venue_day
+        .limit_expiry(&mut pending, request.now, request.find_original_time());
+    Ok(pending)
 }
 
 /// Refuses a cancel or replace whose fields describe another order than `target`.

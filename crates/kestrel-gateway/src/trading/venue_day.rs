@@ -1,7 +1,10 @@
 //! The venue's trading day, which decides when a ClOrdID may be used again, and how long an order may be pending.
 
-use kestrel_book::{Date, MarketInfo, MarketStatus, TradingDay};
+use kestrel_book::{Date, MarketInfo, MarketStatus, Operation, TimeInForce, TradingDay};
 use kestrel_protocol::ids::Timestamp;
+
+use super::orders::PendingRequest;
+use crate::store::SessionStore;
 
 /// How far before the next opening a closed venue's latest trading day is searched: 31 days.
 const SEARCHED_PERIOD_US: u64 = 31 * 86_400_000_000;
@@ -67,9 +70,38 @@ impl VenueDay {
         }
     }
 
+    /// Makes `request` expire at the end of its day, if it is an order for one day.
+    pub fn limit_expiry(
+        &self,
+        request: &mut PendingRequest,
+        now: Timestamp,
+        original_time: Option<Timestamp>,
+    ) {
+        if let Operation::New(order) = request.operation
+            && (order.price.is_none()
+                || matches!(
+                    order.time_in_force,
+                    TimeInForce::Day | TimeInForce::Ioc | TimeInForce::Fok
+                ))
+        {
+            let deadline = self.find_order_deadline(now, original_time);
+            request.expiry = request.expiry.into_iter().chain(deadline).min();
+        }
+    }
+
+    /// Applies [`Self::limit_expiry`] to the requests that an earlier release has left pending in `store`.
+    pub fn limit_undated_requests(&self, store: &mut SessionStore, now: Timestamp) {
+        if let Some(time) = store.counters.undated_request_time.take() {
+            for (key, mut request) in Vec::from_iter(store.iter_rows(..)) {
+                self.limit_expiry(&mut request, now, Some(time));
+                store.put_row(key, &request);
+            }
+        }
+    }
+
     /// Returns the last instant at which an order for one day may execute, if it is received at `now`. A resend has an
     /// `original_time`.
-    pub fn find_order_deadline(
+    fn find_order_deadline(
         &self,
         now: Timestamp,
         original_time: Option<Timestamp>,

@@ -170,6 +170,14 @@ fn order_that_is_pending_at_the_close_trades_on_the_next_day_only_if_it_lasts_th
 }
 
 #[test]
+fn resend_of_a_day_order_with_the_transact_time_of_an_earlier_day_is_rejected() {
+    let mut world = World::start();
+    world.set_wall_time(NEXT_DAY);
+    world.send_message(&format!("D 97=Y|11=X|{BUY}|38=1|60=20270115-15:00:00"));
+    world.expect_message("150=8|103=4");
+}
+
+#[test]
 fn replace_without_an_account_keeps_that_of_the_last_accepted_request() {
     for (quantity, original_name, account) in [
         (1_u64 << 63, "B", "FIRST"),

@@ -149,6 +149,17 @@ fn garbled_message_with_a_data_field_ends_the_connection() {
 }
 
 #[test]
+fn message_that_ends_before_its_oversized_body_length_ends_the_connection() {
+    for fields in ["11=a", "11=a|354=1|355=x"] {
+        let mut world = World::start();
+        let input = encode_order(&world, fields).replacen("\x019=", "\x019=999", 1);
+        send_in_chunks(&mut world, &input, usize::MAX);
+        world.expect_silence();
+        assert!(!world.traders[ALPHA].is_connected);
+    }
+}
+
+#[test]
 fn replace_may_repeat_the_sent_or_the_reported_expire_time() {
     let mut world = World::start();
     let terms = format!("{BUY}|38=1|59=6|126=20270120-10:00:00.123");

@@ -462,7 +462,7 @@ impl Leader {
         store: &mut Store,
         link: &impl ClusterLink,
     ) -> Result<(), HistoryLost> {
-        let id = get_marker_session(value);
+        let (id, venue_day) = (get_marker_session(value), self.venue_day);
         let channel = self.change_channel(id);
         if let Some(channel) = channel.filter(|channel| channel.awaits_marker(value)) {
             let session = store.change_session(id);
@@ -470,6 +470,7 @@ impl Leader {
             if session.count_rows(Table::EarlyUpdates) > 0 {
                 return Err(HistoryLost);
             }
+            venue_day.limit_undated_requests(session, link.get_wall_time());
             channel.finish_recovery(session, position, link.get_wall_time());
         }
         Ok(())

@@ -241,3 +241,13 @@ fn assert_directories_open_whole(
         reader.expect_message(expected);
     }
 }
+
+#[test]
+fn day_order_that_an_earlier_release_has_left_pending_does_not_enter_on_a_later_day() {
+    let fixture = start_sample("pending-orders");
+    let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 5);
+    for expected in ["35=A", "150=8|11=day|103=4", "150=0|11=open"] {
+        trader.expect_message(expected);
+    }
+}
