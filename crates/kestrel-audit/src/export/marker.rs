@@ -13,7 +13,7 @@ use crate::error::{AuditError, Result};
 use crate::output_file::{OutputFile, SyncedFile};
 
 const MARKER_VERSION: u32 = 2;
-/// The version of a marker with `unrecorded_files`.
+/// The version of a marker with `unrecorded_files` or `accepted_base`.
 const UNFINISHED_MARKER_VERSION: u32 = 3;
 
 /// The batches after `after_sequence`, through `end`.
@@ -30,7 +30,14 @@ pub(super) enum ExportState {
     NotExported,
     /// A marker of version 1, which an export of CSV files alone also wrote.
     UnknownKind,
-    /// The replica has pruned the batch at which the exports end, or holds another.
+    /// The archive begins after the end of the exports, as after the replacement of a disk.
+    Gap {
+        last_exported: Sequence,
+        base: Sequence,
+        /// Whether the operator has discarded the batches between the two, or has shown logs of them.
+        is_accepted: bool,
+    },
+    /// The replica holds another batch than the one at which the exports end.
     OtherHistory(Sequence),
     /// The replica has not reached that batch, or has not fetched it yet.
     Ahead(Sequence),
@@ -40,6 +47,8 @@ pub(super) enum ExportState {
 pub(super) struct Marker {
     version: u32,
     cluster_id: String,
+    /// The archive's base after a prune by which the operator has accepted a gap after `range`.
+    accepted_base: Option<Sequence>,
     range: Option<MarkerRange>,
     /// The CSV files that an export was about to publish. `range` does not include their rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -93,6 +102,7 @@ impl ReplicaRecord {
     pub(super) fn read_export_state(&self) -> Result<ExportState> {
         let Some(Marker {
             version,
+            accepted_base,
             range: Some(range),
             ..
         }) = self.read_marker()?
@@ -102,13 +112,39 @@ impl ReplicaRecord {
         if !(MARKER_VERSION..=UNFINISHED_MARKER_VERSION).contains(&version) {
             return Ok(ExportState::UnknownKind);
         }
-        self.locate_range(ExportedRange {
+        let range = ExportedRange {
             after_sequence: range.after_sequence,
             end: HistoryPoint {
                 sequence: range.last_sequence,
                 digest: Digest(range.last_digest),
             },
-        })
+        };
+        self.locate_range(range, accepted_base)
+    }
+
+    /// Lets the next incremental export skip a gap before the archive, if that begins after `after_sequence`.
+    pub(super) fn accept_gap(&self, after_sequence: Sequence) -> Result<()> {
+        let find_gap_end = || match self.read_export_state() {
+            Ok(ExportState::Gap {
+                last_exported,
+                base,
+                is_accepted: false,
+            }) if after_sequence <= last_exported => Some(base),
+            _ => None,
+        };
+        // Only a gap makes a prune wait for a running export.
+        if find_gap_end().is_none() {
+            return Ok(());
+        }
+        let _lock = self.lock_marker()?;
+        match find_gap_end().zip(self.read_marker()?) {
+            Some((base, marker)) => self.record_export(&Marker {
+                version: UNFINISHED_MARKER_VERSION,
+                accepted_base: Some(base),
+                ..marker
+            }),
+            None => Ok(()),
+        }
     }
 
     /// Returns the files that an interrupted export has published, and whose rows the next one would repeat.
@@ -121,10 +157,22 @@ impl ReplicaRecord {
     }
 
     /// Checks that `range` ends on the stored history. After a recovery, equal sequences can name other batches.
-    pub(super) fn locate_range(&self, range: ExportedRange) -> Result<ExportState> {
+    pub(super) fn locate_range(
+        &self,
+        range: ExportedRange,
+        accepted_base: Option<Sequence>,
+    ) -> Result<ExportState> {
         let sequence = range.end.sequence;
-        if Some(sequence) < self.store.find_base_sequence()? {
-            return Ok(ExportState::OtherHistory(sequence));
+        if let Some(base) = self
+            .store
+            .find_base_sequence()?
+            .filter(|base| sequence < *base)
+        {
+            return Ok(ExportState::Gap {
+                last_exported: sequence,
+                base,
+                is_accepted: accepted_base == Some(base),
+            });
         }
         Ok(match self.store.find_final_point(sequence)? {
             Some(point) if point == range.end => ExportState::Exported(range),
@@ -137,6 +185,7 @@ impl ReplicaRecord {
         Marker {
             version: MARKER_VERSION,
             cluster_id: self.cluster.id.to_string(),
+            accepted_base: None,
             range: Some(MarkerRange {
                 after_sequence: range.after_sequence,
                 last_sequence: range.end.sequence,
@@ -159,6 +208,7 @@ impl ReplicaRecord {
         Marker {
             version: UNFINISHED_MARKER_VERSION,
             cluster_id: self.cluster.id.to_string(),
+            accepted_base: previous.as_ref().and_then(|marker| marker.accepted_base),
             range: previous.and_then(|marker| marker.range),
             unrecorded_files: files.collect(),
         }

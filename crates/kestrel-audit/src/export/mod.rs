@@ -268,6 +268,23 @@ impl ReplicaRecord {
                  has caught up, or omit --new to begin a new series"
             )));
         }
+        if let ExportState::Gap {
+            last_exported,
+            base,
+            is_accepted,
+        } = state
+        {
+            let gap = format!(
+                "batches {} through {base} are neither in this replica's signed logs nor in its archive",
+                last_exported.next()
+            );
+            if is_incremental && !is_accepted {
+                return Err(AuditError::Refused(format!(
+                    "{gap}; get their logs from another firm, and omit --new once to begin a new series"
+                )));
+            }
+            report.warnings.push(gap);
+        }
         if let ExportState::OtherHistory(sequence) = state
             && is_incremental
         {

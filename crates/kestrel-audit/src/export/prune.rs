@@ -32,13 +32,13 @@ impl ReplicaRecord {
         let state = match scope {
             PruneScope::Exported => self.read_export_state()?,
             PruneScope::Logs(paths) => self.verify_exports(paths)?,
-            PruneScope::All => return Ok(self.store.prune(Sequence(u64::MAX))?),
+            PruneScope::All => return self.prune_range(Sequence(0), Sequence(u64::MAX)),
         };
         let base_sequence = self.store.find_base_sequence()?.unwrap_or_default();
 
         let obstacle = match state {
             ExportState::Exported(range) if range.after_sequence <= base_sequence => {
-                return Ok(self.store.prune(range.end.sequence)?);
+                return self.prune_range(range.after_sequence, range.end.sequence);
             }
             ExportState::Exported(range) => {
                 format!(
@@ -51,11 +51,27 @@ impl ReplicaRecord {
                 "{} does not say whether the last export was a signed log, and --log names none",
                 self.marker_path.display()
             ),
-            ExportState::OtherHistory(sequence) | ExportState::Ahead(sequence) => {
+            ExportState::OtherHistory(sequence)
+            | ExportState::Ahead(sequence)
+            | ExportState::Gap {
+                last_exported: sequence,
+                ..
+            } => {
                 format!("the exports end at a batch {sequence} that this replica does not hold")
             }
         };
         Err(AuditError::Refused(format!("{obstacle}; {REMEDY}")))
+    }
+
+    /// Prunes for an operator who needs none of the batches after `after_sequence`, through `last_sequence`.
+    fn prune_range(
+        &self,
+        after_sequence: Sequence,
+        last_sequence: Sequence,
+    ) -> Result<Option<PruneReport>> {
+        let report = self.store.prune(last_sequence)?;
+        self.accept_gap(after_sequence)?;
+        Ok(report)
     }
 
     fn verify_exports(&self, paths: &[PathBuf]) -> Result<ExportState> {
@@ -76,9 +92,10 @@ impl ReplicaRecord {
             ..LogInputs::default()
         };
         let report = verify_logs(&self.cluster, &inputs, &mut [], |_| {})?;
-        self.locate_range(ExportedRange {
+        let range = ExportedRange {
             after_sequence: Sequence(report.start.sequence.0 - 1),
             end: report.end,
-        })
+        };
+        self.locate_range(range, None)
     }
 }

@@ -240,3 +240,38 @@ fn export_to_an_open_descriptor_keeps_the_content_of_its_file() {
     let text = fs::read_to_string(venue.get_path("all")).unwrap();
     assert!(text.starts_with("earlier rows\ntime_us"), "{text}");
 }
+
+/// Returns a venue whose archive begins after the end of its series, as after the replacement of its disk. Another
+/// firm's `peer.log` holds the gap.
+fn create_venue_with_gap() -> Venue {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.trade_past_checkpoints(1);
+    venue.export_history("first", true);
+    let marker_path = venue.get_path("replica-0/exported.toml");
+    let marker = fs::read(&marker_path).unwrap();
+    venue.trade_past_checkpoints(1);
+    venue.export_and_prune("peer");
+    fs::write(marker_path, marker).unwrap();
+    venue
+}
+
+#[test]
+fn incremental_export_over_a_gap_is_refused_until_a_new_series_begins() {
+    let venue = create_venue_with_gap();
+    let result = venue
+        .get_record()
+        .export_history(&venue.create_options("second", true), |_| {});
+    assert_error(result, "batches 5 through 6");
+    assert!(venue.export_history("second", false).warnings[0].contains("batches 5 through 6"));
+    assert_eq!(venue.export_history("third", true).warnings, [""; 0]);
+}
+
+#[test]
+fn incremental_export_over_a_gap_is_accepted_after_a_prune_with_the_logs_of_that_gap() {
+    let venue = create_venue_with_gap();
+    let scope = PruneScope::Logs(venue.list_paths("peer.log"));
+    venue.get_record().prune_history(&scope).unwrap();
+    venue.export_history("second", true);
+    let report = venue.verify_inputs(&venue.create_inputs("first peer second"));
+    assert_eq!(report.unwrap().counts.trade_count, 6);
+}

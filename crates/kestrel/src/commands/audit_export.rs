@@ -146,7 +146,7 @@ fn print_report(targets: &ExportTargets, report: &ExportReport) {
     }
     if report.after_sequence > Sequence(0) {
         print_notice!(
-            "The batches up to {} belong to earlier exports.",
+            "The batches up to {} precede this export.",
             report.after_sequence
         );
     }
