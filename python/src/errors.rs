@@ -56,7 +56,9 @@ pub fn encode_receipt(py: Python<'_>, response: &Response) -> Option<Py<PyBytes>
 
 pub fn convert_stream_error(error: RustStreamError) -> PyErr {
     let resume_cursor = match error {
-        RustStreamError::Expired { resume, .. } => Some(resume.to_string()),
+        RustStreamError::Expired { resume, .. } | RustStreamError::HistoryLost { resume, .. } => {
+            Some(resume.to_string())
+        }
         _ => None,
     };
     StreamError::new_err((error.to_string(), resume_cursor))

@@ -89,7 +89,7 @@ impl Reader {
                 result => result.map_err(convert_stream_error)?,
             };
             self.partial_batch.extend(update.events);
-            let batch_start = Cursor::from_sequence(update.cursor.sequence);
+            let batch_start = update.cursor.to_batch_start();
             self.decode_events(batch_start)?;
             self.end = Progress {
                 cursor: self.end.cursor.max(batch_start),
@@ -216,7 +216,7 @@ impl Stream {
     ) -> Result<Self, kestrel_client::StreamError> {
         // The tag of the first event may precede it in its batch.
         let (first_cursor, start) = match start {
-            Start::At(cursor) => (cursor, Start::At(Cursor::from_sequence(cursor.sequence))),
+            Start::At(cursor) => (cursor, Start::At(cursor.to_batch_start())),
             _ => (Cursor::GENESIS, start),
         };
         let stream = client.subscribe(topic, start).await?;

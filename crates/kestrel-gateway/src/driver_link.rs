@@ -274,7 +274,9 @@ impl DriverLink {
                 Ok(Some(update)) => self
                     .events
                     .extend(update.events.iter().filter_map(decode_symbol_status)),
-                Err(StreamError::Expired { .. }) => return self.set_public_subscription(true),
+                Err(StreamError::Expired { .. } | StreamError::HistoryLost { .. }) => {
+                    return self.set_public_subscription(true);
+                }
                 // The private stream has the other errors too.
                 Ok(None) | Err(_) => return,
             }
@@ -315,6 +317,10 @@ impl DriverLink {
             Err(StreamError::Expired { resume, .. }) => {
                 self.subscribe_to_topic(self.topic, Some(Start::At(resume)));
                 self.events.push(LinkEvent::Gap { resume });
+            }
+            // The gateway finds a lost history by its markers, for which the stream must continue.
+            Err(StreamError::HistoryLost { cursor, .. }) => {
+                self.subscribe_to_topic(self.topic, Some(Start::At(cursor.with_history(None))));
             }
             // The subscriber keeps asking, and those of ended processes expire.
             Err(StreamError::TooManySubscriptions) => {}

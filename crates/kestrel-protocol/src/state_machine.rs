@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::DecodeError;
 use crate::ids::{ClientId, Position, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp};
 use crate::quota::{BookUsage, QuotaHolder, Quotas};
+use crate::stream::HistoryStart;
 
 /// On whose authority an operation executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +88,9 @@ pub trait EventSink {
 
     /// Called when `client` is revoked, before any later event, and for each revoked client of an installed state.
     fn note_revocation(&mut self, _client: ClientId) {}
+
+    /// Called between batches with the histories that recoveries have begun, or with `None` while the last has no id.
+    fn note_history_starts(&mut self, _starts: Option<&[HistoryStart]>) {}
 
     /// Returns the write that must finish before the latest checkpoint is stored, if there is one.
     fn take_pending_write(&mut self) -> Option<PendingWrite> {

@@ -27,6 +27,10 @@ const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// Interval between two warnings about failed reads on behalf of peers, who can repeat their requests at will.
 const READ_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Pause between two blocks of a scrub, which gives about 2 MB/s, and between two scrubs.
+const SCRUB_BLOCK_INTERVAL: Duration = Duration::from_millis(250);
+const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(3600);
+
 /// A result of [`Background::poll`].
 #[derive(Debug)]
 pub enum Output {
@@ -70,6 +74,8 @@ pub struct Background {
     next_space_check_at: Duration,
     next_space_warning_at: Duration,
     next_read_warning_at: Duration,
+    next_scrub_at: Duration,
+    scrub_sequence: Sequence,
 }
 
 impl Background {
@@ -98,6 +104,8 @@ impl Background {
             next_space_check_at: Duration::ZERO,
             next_space_warning_at: Duration::ZERO,
             next_read_warning_at: Duration::ZERO,
+            next_scrub_at: store.options.scrub_delay,
+            scrub_sequence: Sequence(0),
         }
     }
 
@@ -126,6 +134,7 @@ impl Background {
             self.next_slice_at = interval.map(|interval| now + interval);
         }
 
+        self.scrub_archive(now);
         if let Some((request, answer)) = backfill_answer {
             self.backfill
                 .handle_answer(now, request, answer, &mut self.archive)?;
@@ -181,6 +190,16 @@ impl Background {
             checkpoint_sequence: self.checkpoint_sequence,
             is_fetching_archive: self.backfill.is_fetching(&gaps),
             missing_batch_count: gaps.iter().map(|gap| gap.last.0 - gap.first.0 + 1).sum(),
+        }
+    }
+
+    /// It needs no deadline of its own, because the check of the free space is as frequent.
+    fn scrub_archive(&mut self, now: Duration) {
+        if now >= self.next_scrub_at {
+            let next_sequence = self.archive.scrub_block(self.scrub_sequence);
+            self.scrub_sequence = next_sequence.unwrap_or_default();
+            self.next_scrub_at =
+                now + next_sequence.map_or(SCRUB_PASS_INTERVAL, |_| SCRUB_BLOCK_INTERVAL);
         }
     }
 

@@ -11,7 +11,7 @@ use crate::archive::file::OPEN_EXTENSION;
 use crate::disk::{COPY_BYTES, Disk, OpenMode};
 use crate::error::{Result, ignore_damage};
 use crate::log::format::format_segment_path;
-use crate::recovery::Recovery;
+use crate::recovery::{RESTORE_MARKER, Recovery};
 use crate::shared::Shared;
 use crate::store::{
     ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, EVIDENCE_DIRECTORY,
@@ -24,13 +24,30 @@ const COPY_PASS_COUNT_MAX: usize = 16;
 impl Store {
     /// Copies the data of a running or stopped replica into the empty directory `target`, and verifies its log and
     /// newest checkpoint. The copy is itself a fenced data directory, so it is safe however it is restored.
-    pub fn back_up(&self, target: Arc<dyn Disk>) -> Result<()> {
-        self.copy_fenced(&self.with_disk(target))
+    ///
+    /// Returns the damage outside the archive's blocks that the copy shares with the replica. Any other is an error.
+    pub fn back_up(&self, target: Arc<dyn Disk>) -> Result<Vec<String>> {
+        self.check_complete()?;
+        let target = self.with_disk(target);
+        let shared = Shared::new(target.lock()?);
+        target.check_empty()?;
+        self.copy_fenced(&target, shared)?;
+
+        let problems = target.inspect()?.problems;
+        if !problems.is_empty() && problems.len() > self.inspect()?.problems.len() {
+            let detail = format!(
+                "the replica is not, so repeat the backup: {}",
+                problems.join("; ")
+            );
+            return Err(target.report_damage("", detail));
+        }
+        Ok(problems)
     }
 
     /// Copies `backup` into this data directory, which must be empty or missing. The replica starts fenced.
     pub fn restore(&self, backup: Arc<dyn Disk>) -> Result<()> {
         let backup = self.with_disk(backup);
+        backup.check_complete()?;
         backup.load_configurations()?;
         if !backup.is_history_proven()? {
             return Err(backup.report_unusable(
@@ -39,7 +56,10 @@ impl Store {
                  the replica without data, and it fetches the history from its peers",
             ));
         }
-        backup.copy_fenced(self)
+        let shared = Shared::new(self.lock()?);
+        self.fill_empty_directory(RESTORE_MARKER, || {
+            backup.copy_fenced(self, Arc::clone(&shared))
+        })
     }
 
     /// Rule M5: returns whether a readable proof with a correct signer covers what a start would restore.
@@ -88,12 +108,17 @@ impl Store {
         Ok(was_fenced)
     }
 
-    fn copy_fenced(&self, target: &Self) -> Result<()> {
-        if self.has_fence_marker()? || self.list_names(LOG_DIRECTORY)?.is_empty() {
+    fn check_complete(&self) -> Result<()> {
+        if self.has_fence_marker()?
+            || self.has_marker(RESTORE_MARKER)?
+            || self.list_names(LOG_DIRECTORY)?.is_empty()
+        {
             return Err(self.report_unusable("", "it is not a complete backup or data directory"));
         }
-        let shared = Shared::new(target.lock()?);
-        target.check_empty()?;
+        Ok(())
+    }
+
+    fn copy_fenced(&self, target: &Self, shared: Arc<Shared>) -> Result<()> {
         target.write_fence_marker()?;
         target.create_directories(&DIRECTORIES)?;
         // In this order, the archive reaches both the checkpoint and what the log has dropped.
@@ -101,7 +126,7 @@ impl Store {
         for directory in [CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY, EVIDENCE_DIRECTORY] {
             self.copy_directory(target, directory)?;
         }
-        let mut recovery = Recovery::begin(target, shared)?;
+        let mut recovery = Recovery::begin_filling(target, shared)?;
         let checkpoint_sequence = target.list_checkpoints(CHECKPOINT_DIRECTORY)?.pop();
         if let Some(sequence) = checkpoint_sequence {
             target.read_checkpoint(CHECKPOINT_DIRECTORY, sequence)?;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use kestrel_engine::{Engine, ExecutionPipeline};
 use kestrel_node::effect::LedgerTask;
-use kestrel_protocol::batch::{Batch, FinalRun};
+use kestrel_protocol::batch::{Batch, BatchKind, FinalRun, RecoveryPoint};
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
+use kestrel_protocol::stream::list_history_starts;
 
 use crate::archive::file::{SequenceRange, trim_run};
 use crate::checkpoint::writer::Snapshot;
@@ -38,6 +39,8 @@ pub struct Ledger<S: StateMachine> {
     partial_snapshot: Option<Snapshot>,
     /// The size of the batches that have executed since the latest snapshot began.
     bytes_since_snapshot: usize,
+    /// The last recovery that the event sink knows.
+    reported_recovery: Option<RecoveryPoint>,
 }
 
 impl<S: StateMachine> Ledger<S> {
@@ -51,6 +54,7 @@ impl<S: StateMachine> Ledger<S> {
             snapshots: Vec::new(),
             partial_snapshot: None,
             bytes_since_snapshot: 0,
+            reported_recovery: None,
         }
     }
 
@@ -185,10 +189,15 @@ impl<S: StateMachine> Ledger<S> {
         if batch.get_sequence() <= self.engine.get_point().sequence {
             return;
         }
+        self.report_recoveries(events);
+        if let BatchKind::Recovery(_) = batch.kind {
+            events.note_history_starts(None);
+        }
         let execution = match &mut self.pipeline {
             Some(pipeline) => pipeline.execute_batch(&mut self.engine, batch, events),
             None => self.engine.execute(batch, events),
         };
+        self.report_recoveries(events);
         // Batches cost more during a snapshot, so a ledger that is never idle writes one record per byte of them.
         self.bytes_since_snapshot += batch.get_size();
         if self.bytes_since_snapshot > IDLE_SNAPSHOT_BATCH_BYTES {
@@ -210,6 +219,14 @@ impl<S: StateMachine> Ledger<S> {
                 bytes,
                 stable: None,
             });
+        }
+    }
+
+    fn report_recoveries(&mut self, events: &mut impl EventSink) {
+        let recoveries = &self.engine.get_configuration().recoveries;
+        if recoveries.last() != self.reported_recovery.as_ref() {
+            self.reported_recovery = recoveries.last().copied();
+            events.note_history_starts(list_history_starts(recoveries).as_deref());
         }
     }
 

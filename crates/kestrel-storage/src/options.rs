@@ -35,6 +35,8 @@ pub struct StorageOptions {
     pub backfill_timeout: Duration,
     /// Pause after no peer has supplied a gap.
     pub backfill_retry_interval: Duration,
+    /// Time from the start to the first reading of the whole archive, which finds damaged blocks.
+    pub scrub_delay: Duration,
     /// The replica warns when the disk has less free space.
     pub free_bytes_warning: u64,
     /// The replica stops when the disk has less free space.
@@ -68,6 +70,7 @@ impl Default for StorageOptions {
             backfill_interval: Duration::from_millis(20),
             backfill_timeout: Duration::from_secs(2),
             backfill_retry_interval: Duration::from_secs(10),
+            scrub_delay: Duration::from_secs(60),
             free_bytes_warning: 4 << 30,
             free_bytes_min: 256 << 20,
             is_recovery_parallel: true,
@@ -97,6 +100,7 @@ impl StorageOptions {
             backfill_interval: Duration::from_millis(5),
             backfill_timeout: Duration::from_millis(200),
             backfill_retry_interval: Duration::from_secs(1),
+            scrub_delay: Duration::from_secs(5),
             free_bytes_warning: 64 << 10,
             free_bytes_min: 16 << 10,
             is_recovery_parallel: false,

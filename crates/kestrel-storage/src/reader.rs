@@ -12,7 +12,7 @@ use kestrel_protocol::record::Record;
 
 use crate::archive::file::{SequenceRange, decode_run, trim_run};
 use crate::archive::index::ArchiveIndex;
-use crate::archive::repair::IntactBlock;
+use crate::archive::repair::{IntactBlock, REPAIR_ADVICE};
 use crate::checkpoint::file::Checkpoint;
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError, ignore_damage};
@@ -439,8 +439,9 @@ impl FinalReader {
                 .iter()
                 .find(|block| block.range.contains(sequence))
             else {
-                let detail =
-                    format!("the block with sequence {sequence} is missing or fails its checksum");
+                let detail = format!(
+                    "the block with sequence {sequence} is missing or fails its checksum; {REPAIR_ADVICE}"
+                );
                 return Err(self.store.report_damage(&path, detail));
             };
             Ok(RunSource::Archive {

@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -60,6 +60,18 @@ impl RealDisk {
     }
 }
 
+/// If root has created `file` at `path`, gives it to the owner of its directory, whose replica could not use it otherwise.
+fn inherit_owner(file: &File, path: &Path) -> io::Result<()> {
+    if file.metadata()?.uid() == 0
+        && let Some(Ok(directory)) = path.parent().map(Path::metadata)
+        && directory.uid() != 0
+    {
+        // Some file systems have no owners, and the file is usable as it is.
+        _ = fchown(file, Some(directory.uid()), Some(directory.gid()));
+    }
+    Ok(())
+}
+
 /// Creates `path` and its missing ancestors durably.
 fn create_directories(path: &Path, mode: u32) -> io::Result<()> {
     if let (false, Some(parent)) = (path.is_dir(), path.parent()) {
@@ -68,6 +80,13 @@ fn create_directories(path: &Path, mode: u32) -> io::Result<()> {
             .recursive(true)
             .mode(mode)
             .create(path)?;
+        inherit_owner(
+            &File::options()
+                .read(true)
+                .custom_flags(libc::O_NOFOLLOW)
+                .open(path)?,
+            path,
+        )?;
         File::open(parent)?.sync_all()?;
     }
     Ok(())
@@ -116,8 +135,12 @@ impl Disk for RealDisk {
             .write(is_writable)
             .create(is_new)
             .truncate(is_new)
+            .custom_flags(if is_new { libc::O_NOFOLLOW } else { 0 })
             .mode(self.mode & 0o666)
             .open(&path)?;
+        if is_new {
+            inherit_owner(&buffered, &path)?;
+        }
         let direct = match (is_writable && self.has_direct_writes).then(|| {
             OpenOptions::new()
                 .write(true)
@@ -136,10 +159,7 @@ impl Disk for RealDisk {
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(self.mode)
-            .create(self.root.join(path))
+        create_directories(&std::path::absolute(self.root.join(path))?, self.mode)
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {

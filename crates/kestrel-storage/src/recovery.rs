@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kestrel_config::DEVELOPMENT_NAME;
+use kestrel_config::is_development_cluster;
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::ids::{Sequence, View};
 use kestrel_protocol::record::{DurableState, Record};
@@ -29,6 +29,9 @@ use crate::store::{
 };
 
 pub(crate) const FENCE_MARKER: &str = "fence";
+/// While one of these exists, the directory holds only what an unfinished `init` or restore has written.
+const INIT_MARKER: &str = "initializing";
+pub(crate) const RESTORE_MARKER: &str = "restoring";
 const WAIVER_PATH: &str = "waiver";
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +67,16 @@ pub(crate) struct RecoveredLog {
 
 impl<'a> Recovery<'a> {
     pub fn begin(store: &'a Store, shared: Arc<Shared>) -> Result<Self> {
+        for marker in [INIT_MARKER, RESTORE_MARKER] {
+            if store.has_marker(marker)? {
+                store.remove_marker(marker)?;
+            }
+        }
+        Self::begin_filling(store, shared)
+    }
+
+    /// Like [`Self::begin`], for the command that fills an empty directory.
+    pub fn begin_filling(store: &'a Store, shared: Arc<Shared>) -> Result<Self> {
         store.check_free_bytes()?;
         store.create_directories(&DIRECTORIES)?;
         store.remove_temporary_files(CHECKPOINT_DIRECTORY)?;
@@ -211,8 +224,30 @@ impl Store {
     pub fn initialize(&self) -> Result<()> {
         let shared = Shared::new(self.lock()?);
         self.check_durability()?;
+        self.fill_empty_directory(INIT_MARKER, || {
+            Recovery::begin_filling(self, Arc::clone(&shared))?
+                .create_log()
+                .map(drop)
+        })
+    }
+
+    /// Calls `fill` on this locked directory, which must be empty but for the files of an interrupted call with `marker`.
+    pub(crate) fn fill_empty_directory(
+        &self,
+        marker: &str,
+        fill: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        if self.has_marker(marker)? {
+            for directory in DIRECTORIES {
+                for name in self.list_names(directory)? {
+                    self.remove_file(&format!("{directory}/{name}"))?;
+                }
+            }
+        }
         self.check_empty()?;
-        Recovery::begin(self, shared)?.create_log().map(drop)
+        self.write_marker(marker)?;
+        fill()?;
+        self.remove_marker(marker)
     }
 
     /// Refuses a data directory that a power loss would empty, or returns a warning if the cluster may use one.
@@ -221,7 +256,7 @@ impl Store {
         if !self.check_io("read the file system type of", "", self.disk.is_volatile())? {
             return Ok(None);
         }
-        if self.options.allows_volatile_disk || self.cluster.genesis.name == DEVELOPMENT_NAME {
+        if self.options.allows_volatile_disk || is_development_cluster(&self.cluster) {
             return Ok(Some(format!(
                 "{} is not durable: {PROBLEM}",
                 self.disk.describe_path("")

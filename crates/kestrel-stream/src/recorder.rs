@@ -8,7 +8,7 @@ use std::time::Instant;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::ids::{ClientId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink, PendingWrite};
-use kestrel_protocol::stream::{Cursor, PAGE_BYTES, SEGMENT_EVENT_COUNT};
+use kestrel_protocol::stream::{Cursor, HistoryStart, PAGE_BYTES, SEGMENT_EVENT_COUNT};
 
 use crate::batch_times::BatchTimes;
 use crate::history::IndexWrite;
@@ -39,6 +39,8 @@ pub struct EventRecorder {
     payloads: Vec<u8>,
     /// The revocations that the subscriptions learn before the next events.
     revoked_clients: Vec<ClientId>,
+    /// The latest argument of [`Self::note_history_starts`].
+    history_starts: Option<Vec<HistoryStart>>,
     /// The sequence, the timestamp and the queueing time of each batch of [`Self::trace_batches`].
     traced_batches: Vec<(Sequence, Timestamp, Instant)>,
     batch_times: Option<BatchTimes>,
@@ -73,6 +75,7 @@ impl EventRecorder {
             events: Vec::new(),
             payloads: Vec::new(),
             revoked_clients: Vec::new(),
+            history_starts: Some(Vec::new()),
             traced_batches: Vec::new(),
             batch_times: None,
             index_write: None,
@@ -139,7 +142,8 @@ impl EventRecorder {
 impl EventSink for EventRecorder {
     fn begin_batch(&mut self, sequence: Sequence) {
         if let Some(open_state) = self.open_state.take() {
-            let state = open_state();
+            let mut state = open_state();
+            state.subscriptions.history_starts = self.history_starts.clone();
             self.next_batch_start = state.history.get_end();
             *self.shared.phase.lock() = Phase::Running(Box::new(state));
             self.shared.history_changed.notify_all();
@@ -202,6 +206,13 @@ impl EventSink for EventRecorder {
 
     fn note_revocation(&mut self, client: ClientId) {
         self.revoked_clients.push(client);
+    }
+
+    fn note_history_starts(&mut self, starts: Option<&[HistoryStart]>) {
+        self.history_starts = starts.map(<[_]>::to_vec);
+        if let Some(state) = self.shared.phase.lock().get_state() {
+            state.subscriptions.history_starts = self.history_starts.clone();
+        }
     }
 
     fn take_pending_write(&mut self) -> Option<PendingWrite> {

@@ -14,7 +14,8 @@ use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
-    Cursor, Detail, PAGE_BYTES, Segment, StreamRequest, StreamResponse, SubscriptionId, Topic,
+    Cursor, Detail, HistoryStart, PAGE_BYTES, Segment, StreamRequest, StreamResponse,
+    SubscriptionId, Topic,
 };
 
 use crate::feeds::Feeds;
@@ -51,6 +52,8 @@ pub(crate) struct Subscriptions {
     directory: ClientDirectory,
     /// The revocations that the final engine has executed. `directory` may show them later.
     pub revoked_clients: BTreeSet<ClientId>,
+    /// Follows every response. Responses are dropped while it is `None`, because they could name no history.
+    pub history_starts: Option<Vec<HistoryStart>>,
     options: StreamOptions,
     messages: Vec<StreamMessage>,
     send: SendMessages,
@@ -71,6 +74,7 @@ impl Subscriptions {
             reading_scans: BTreeSet::new(),
             directory,
             revoked_clients: BTreeSet::new(),
+            history_starts: Some(Vec::new()),
             options,
             messages: Vec::new(),
             send,
@@ -105,7 +109,14 @@ impl Subscriptions {
             response = StreamResponse::Revoked;
         }
 
-        let payload = codec::encode(&(id, response)).into();
+        let Some(starts) = &self.history_starts else {
+            return;
+        };
+        let mut payload = codec::encode(&(id, response));
+        if !starts.is_empty() {
+            codec::encode_into(starts, &mut payload);
+        }
+        let payload = payload.into();
         self.messages.push(StreamMessage {
             client,
             link,

@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{process, thread};
 
@@ -13,7 +14,17 @@ const QUEUED_LINE_COUNT_MAX: usize = 16_384;
 /// How long an ending service may wait for standard error.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
+static IS_JSON: AtomicBool = AtomicBool::new(false);
 static WRITER_GUARD: Mutex<Option<WorkerGuard>> = Mutex::new(None);
+
+/// Logs the `error` that ends a service, and returns true, if the log is JSON and so has no other lines.
+pub fn log_fatal_error(error: &anyhow::Error) -> bool {
+    let is_json = IS_JSON.load(Ordering::Relaxed);
+    if is_json {
+        tracing::error!("{error:#}");
+    }
+    is_json
+}
 
 /// Writes the queued lines. If standard error then blocks the process, it exits after [`EXIT_TIMEOUT`].
 pub fn flush_log(has_failed: bool) {
@@ -61,6 +72,10 @@ impl LogArguments {
             .thread_name("stderr")
             .finish(io::stderr());
         *WRITER_GUARD.lock().expect("no holder panics") = Some(guard);
+
+        let is_json =
+            matches!(self.log_format, LogFormat::Json) && self.log_level != LevelFilter::OFF;
+        IS_JSON.store(is_json, Ordering::Relaxed);
 
         // An internal error would be reported with `eprintln!`, which panics if standard error is closed.
         let builder = tracing_subscriber::fmt()

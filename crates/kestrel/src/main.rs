@@ -37,13 +37,18 @@ fn main() -> ExitCode {
     process_setup::prepare_process();
     let result = commands::run_command(Arguments::parse().command);
     let output_result = delivery::write_deferred_text().map_err(output::convert_output_error);
-    let Err(error) = result.and(output_result) else {
+    let result = result.and(output_result);
+    let is_logged = result.as_ref().is_err_and(logging::log_fatal_error);
+    logging::flush_log(result.is_err());
+    let Err(error) = result else {
         return ExitCode::SUCCESS;
     };
     if error.is::<output::OutputClosed>() {
         return ExitCode::SUCCESS;
     }
-    print_notice!("error: {error:#}");
+    if !is_logged {
+        print_notice!("error: {error:#}");
+    }
     match error.downcast_ref() {
         Some(kestrel_client::Error::OutcomeUnknown { .. }) => EXIT_OUTCOME_UNKNOWN.into(),
         _ if delivery::has_undelivered_result() => EXIT_OUTCOME_UNKNOWN.into(),

@@ -51,6 +51,7 @@ class StreamError(KestrelError):
     """A stream did not start, or has failed.
 
     If the replicas no longer retain the requested events, they have those from about `resume_cursor`.
+    If a recovery has given up the history of the requested cursor, the new one begins there.
     """
 
     def __init__(self, message: str, resume_cursor: str | None = None) -> None:

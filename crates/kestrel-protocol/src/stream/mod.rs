@@ -3,6 +3,7 @@
 //! A [`Page`] is a statement about final state: "these are all the topic's events between two cursors". It stays true
 //! whenever it arrives, so lost, repeated and reordered messages cost only time.
 
+mod history_tag;
 mod page;
 mod selection;
 mod source;
@@ -13,6 +14,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
+pub use self::history_tag::{HistoryId, HistoryStart, HistoryTag, list_history_starts};
 pub use self::page::{Page, PageEvent, PageTrace, SEGMENT_EVENT_COUNT, Segment, SegmentContent};
 pub use self::subscriber::{Start, StreamError, StreamEvent, Subscriber, Update};
 use crate::codec;
@@ -35,6 +37,9 @@ pub struct Cursor {
     pub sequence: Sequence,
     /// Number of the batch's events, of any audience, that precede the cursor.
     pub index: u32,
+    /// Only the text form keeps it, so store a cursor as text.
+    #[serde(skip)]
+    pub history: HistoryTag,
 }
 
 impl Cursor {
@@ -43,7 +48,17 @@ impl Cursor {
 
     /// Returns the cursor before the first event of the batch with `sequence`.
     pub const fn from_sequence(sequence: Sequence) -> Self {
-        Self { sequence, index: 0 }
+        Self {
+            sequence,
+            index: 0,
+            history: HistoryTag(None),
+        }
+    }
+
+    /// Returns the cursor before the first event of this cursor's batch.
+    #[must_use]
+    pub const fn to_batch_start(self) -> Self {
+        Self { index: 0, ..self }
     }
 
     /// Returns the cursor after the event at this one.
@@ -51,14 +66,16 @@ impl Cursor {
     pub const fn next(self) -> Self {
         match self.index.checked_add(1) {
             Some(index) => Self { index, ..self },
-            None => Self::from_sequence(self.sequence.next()),
+            None => Self::from_sequence(self.sequence.next()).with_history(self.history.0),
         }
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&format!("{}:{}", self.sequence, self.index))
+        let history = self.history.0.filter(|id| *id != HistoryId::INITIAL);
+        let suffix = history.map(|id| format!(":{}", id.0)).unwrap_or_default();
+        formatter.pad(&format!("{}:{}{suffix}", self.sequence, self.index))
     }
 }
 
@@ -70,10 +87,15 @@ impl FromStr for Cursor {
     type Err = ParseCursorError;
 
     fn from_str(text: &str) -> Result<Self, ParseCursorError> {
-        let parse_parts = |(sequence, index): (&str, &str)| {
+        let parse_parts = |(sequence, remainder): (&str, &str)| {
+            let (index, history) = match remainder.split_once(':') {
+                Some((index, id)) => (index, HistoryId(id.parse().ok()?)),
+                None => (remainder, HistoryId::INITIAL),
+            };
             Some(Self {
                 sequence: Sequence(sequence.parse().ok()?),
                 index: index.parse().ok()?,
+                history: HistoryTag(Some(history)),
             })
         };
         text.trim()

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Cursor, Detail, Page, Segment, StreamRequest, StreamResponse, Topic, WINDOW_BYTES};
+use super::{
+    Cursor, Detail, HistoryStart, Page, Segment, StreamRequest, StreamResponse, Topic, WINDOW_BYTES,
+};
 use crate::ids::Timestamp;
 
 /// Pages beyond this cost are dropped. A correct replica exceeds one window by less than a page, except after a restart.
@@ -46,6 +48,8 @@ pub(super) struct Source {
     detail: Option<Detail>,
     /// The replica's answer to `GetRange`.
     pub range: Option<Range<Cursor>>,
+    /// The recoveries that the latest response has named.
+    pub history_starts: Vec<HistoryStart>,
     gap: Option<Range<Cursor>>,
     /// The refusal in the latest answer.
     refusal: Option<Refusal>,
@@ -95,6 +99,13 @@ impl Source {
             is_replaced: true,
             ..Self::default()
         };
+    }
+
+    /// Discards what the replica has stated about an earlier history.
+    pub fn discard_pages(&mut self) {
+        let detail = self.detail;
+        self.set_detail(None);
+        self.set_detail(detail);
     }
 
     pub fn get_detail(&self) -> Option<Detail> {

@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::selection::Selection;
 use super::source::{BUFFERED_BYTES_MAX, Refusal, Source};
-use super::{Cursor, PageEvent, SegmentContent, SubscriptionId, Topic};
+use super::{Cursor, HistoryId, HistoryStart, PageEvent, SegmentContent, SubscriptionId, Topic};
 use crate::cluster::{Cluster, REPLICA_COUNT_MAX};
 use crate::codec::{self, DecodeError};
 use crate::ids::{ReplicaId, Timestamp};
@@ -24,6 +24,8 @@ const RANGE_TIMEOUT: Duration = Duration::from_millis(500);
 const EXACT_SKIP_COUNT_MAX: usize = 64;
 /// An [`Update`] ends after the segment that reaches this many events.
 const UPDATE_EVENTS_MAX: usize = 4096;
+/// A response with a longer list of [`HistoryStart`]s is malformed.
+const HISTORY_STARTS_BYTES_MAX: usize = 1024;
 
 /// Where a stream begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +70,11 @@ pub enum StreamError {
         "the replicas no longer retain the events from cursor {cursor}; they have those from about {resume}"
     )]
     Expired { cursor: Cursor, resume: Cursor },
+    /// The events before `cursor`, from about `resume`, were of a lost history. Reconcile, and subscribe at `resume`.
+    #[error(
+        "`kestrel data recover` has given up the history of cursor {cursor}; the new one begins at {resume}"
+    )]
+    HistoryLost { cursor: Cursor, resume: Cursor },
     #[error("the client or its firm has too many subscriptions")]
     TooManySubscriptions,
     #[error("fewer than 2f + 1 replicas reported the start of the stream within {0:?}")]
@@ -99,6 +106,8 @@ pub struct Subscriber {
     topic: Topic,
     /// It becomes [`Start::At`] once the start is known, and then advances.
     position: Start,
+    /// Only responses about this history count.
+    history: HistoryId,
     /// For [`Start::Earliest`], the end of the history when the start was chosen. Evicted events before it are skipped,
     /// but only until the first update.
     skip_limit: Option<Cursor>,
@@ -117,6 +126,14 @@ pub struct Subscriber {
     request_time: Duration,
 }
 
+fn decode_history_starts(suffix: &[u8]) -> Option<Vec<HistoryStart>> {
+    match suffix.len() {
+        0 => Some(Vec::new()),
+        1..=HISTORY_STARTS_BYTES_MAX => codec::decode(suffix).ok(),
+        _ => None,
+    }
+}
+
 impl Subscriber {
     /// `id` must be random.
     pub fn new(cluster: &Arc<Cluster>, id: SubscriptionId, topic: Topic, start: Start) -> Self {
@@ -129,6 +146,10 @@ impl Subscriber {
                 Start::At(cursor.max(Cursor::GENESIS))
             } else {
                 start
+            },
+            history: match start {
+                Start::At(cursor) => cursor.history.0.unwrap_or(HistoryId::INITIAL),
+                _ => HistoryId::INITIAL,
             },
             skip_limit: None,
             skip_count: 0,
@@ -184,10 +205,37 @@ impl Subscriber {
         if payload.len() <= BUFFERED_BYTES_MAX
             && codec::decode_prefix(&mut payload) == Ok(self.id)
             && let Some(source) = self.sources.get_mut(replica.to_index())
-            && let Ok(response) = codec::decode(payload)
+            && let Ok(response) = codec::decode_prefix(&mut payload)
+            && let Some(starts) = decode_history_starts(payload)
         {
-            source.handle_response(response, cursor);
+            if starts.last().map_or(HistoryId::INITIAL, |start| start.id) == self.history {
+                source.handle_response(response, cursor);
+            }
+            source.history_starts = starts;
         }
+    }
+
+    /// Moves to a later history that `f + 1` replicas name, if that continues the cursor's.
+    fn follow_recovery(&mut self) -> Result<(), StreamError> {
+        let attested = self.sources.iter().find_map(|source| {
+            let starts = &source.history_starts;
+            let id = starts
+                .last()
+                .map(|start| start.id)
+                .filter(|id| *id > self.history)?;
+            (self.count_sources(|other| other.history_starts == *starts) > self.fault_limit)
+                .then_some((id, starts))
+        });
+        let Some((id, starts)) = attested else {
+            return Ok(());
+        };
+        if let Some(cursor) = self.get_cursor() {
+            cursor.check_history(starts)?;
+            self.position = Start::At(cursor.with_history(Some(id)));
+        }
+        self.history = id;
+        self.sources.iter_mut().for_each(Source::discard_pages);
+        Ok(())
     }
 
     /// Returns the next events or progress, if there is any.
@@ -196,6 +244,7 @@ impl Subscriber {
         if self.is_revoked() {
             return Err(StreamError::Revoked);
         }
+        self.follow_recovery()?;
         let Some(start) = self.get_cursor() else {
             self.choose_start(now);
             return Ok(None);
@@ -203,8 +252,11 @@ impl Subscriber {
 
         let mut events = Vec::new();
         let cursor = self.take_attested_events(start, &mut events);
+        let cursor = cursor.with_history(Some(self.history));
         let timestamp = self.find_attested_timestamp();
-        self.position = Start::At(cursor);
+        if cursor > start || timestamp != self.timestamp {
+            self.position = Start::At(cursor);
+        }
 
         self.selection.count_events(events.len());
         if events.len() < UPDATE_EVENTS_MAX {
@@ -284,7 +336,7 @@ impl Subscriber {
     }
 
     fn move_start(&mut self, cursor: Cursor) {
-        self.position = Start::At(cursor);
+        self.position = Start::At(cursor.with_history(Some(self.history)));
         self.refusal_time = None;
         for source in &mut self.sources {
             source.restart_at(cursor);
@@ -317,7 +369,7 @@ impl Subscriber {
                 let mut remainder = &encoded[..];
                 while let Ok(event) = codec::decode_prefix::<PageEvent<'_>>(&mut remainder) {
                     events.push(StreamEvent {
-                        cursor: event.cursor,
+                        cursor: event.cursor.with_history(Some(self.history)),
                         payload: encoded.slice_ref(event.payload),
                     });
                 }
@@ -403,7 +455,9 @@ impl Subscriber {
             return Ok(());
         }
 
-        let resume = self.find_resume_cursor(cursor);
+        let resume = self
+            .find_resume_cursor(cursor)
+            .with_history(Some(self.history));
         if self.skip_limit.is_none_or(|limit| resume > limit) {
             return Err(StreamError::Expired { cursor, resume });
         }

@@ -461,6 +461,7 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
         Cursor {
             sequence: SEQUENCE,
             index: 4,
+            ..Cursor::default()
         },
     );
     let stream_requests = [

@@ -17,6 +17,7 @@ use crate::store::{ARCHIVE_DIRECTORY, LOG_DIRECTORY, Store, format_path};
 
 /// Every block begins at a multiple of this size.
 pub(crate) const BLOCK_ALIGNMENT_MIN: usize = 512;
+pub(crate) const REPAIR_ADVICE: &str = "stop the replica, run `kestrel data repair` and start it";
 /// Extension of a copy that is not complete yet. It is not `tmp`, because a concurrent prune removes those files.
 const COPY_EXTENSION: &str = "copy";
 

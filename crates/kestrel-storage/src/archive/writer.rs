@@ -9,6 +9,7 @@ use kestrel_protocol::message::peer::HISTORY_BYTES_TARGET;
 
 use super::file::{BlockEncoder, SequenceRange, format_open_path, trim_run};
 use super::index::{ArchiveIndex, IndexEntry};
+use super::repair::REPAIR_ADVICE;
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
 use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, File, Store};
@@ -277,6 +278,39 @@ impl Archive {
             self.reload_index()?;
         }
         Ok(None)
+    }
+
+    /// Reads the first sealed block that reaches `sequence`, and makes it a gap if it is damaged. Returns where to
+    /// continue, or `None` at the end of the archive.
+    pub fn scrub_block(&mut self, sequence: Sequence) -> Option<Sequence> {
+        let entry = *self
+            .index
+            .entries
+            .iter()
+            .find(|entry| entry.range.last >= sequence)?;
+        let result = match self
+            .index
+            .read_run(&self.store, entry, sequence.max(entry.range.first))
+        {
+            Ok(run) => return Some(run.get_last_sequence().next()),
+            // A read error may pass, and the file may be the only copy, so only wrong contents change it.
+            Err(error)
+                if error.is_damage()
+                    && matches!(
+                        self.store.read_readable_bytes(&entry.format_path()),
+                        Ok((_, true))
+                    ) =>
+            {
+                self.repair_file(entry, error)
+                    .and_then(|()| self.reload_index())
+            }
+            Err(error) if error.is_not_found() => Ok(()),
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            self.warnings.push(format!("{error}; {REPAIR_ADVICE}"));
+        }
+        Some(entry.range.last.next())
     }
 
     fn find_entry(&self, sequence: Sequence) -> Option<IndexEntry> {

@@ -226,10 +226,16 @@ impl<S: StateMachine> TailSelection<'_, S> {
 
 /// Returns whether `batch` ends the start history of a view, or a recovered history, that no held batch continues.
 pub(super) fn is_unused_view_start(history: &MergedHistory<'_>, batch: &Batch) -> bool {
-    matches!(batch.kind, BatchKind::ViewStart(_) | BatchKind::Recovery(_))
-        && !history
-            .iter_batches_at(batch.get_sequence().next())
-            .any(|held| held.batch.parent == batch.get_point())
+    let mut children = (history.iter_batches_at(batch.get_sequence().next()))
+        .filter(|held| held.batch.parent == batch.get_point());
+    match batch.kind {
+        BatchKind::ViewStart(_) => children.next().is_none(),
+        BatchKind::Recovery(_) => !children.any(|held| {
+            matches!(held.batch.kind, BatchKind::ViewStart(_))
+                && held.batch.timestamp == batch.timestamp
+        }),
+        _ => false,
+    }
 }
 
 /// A replica that holds a batch also vouches for its ancestors, because its digest covers them.

@@ -6,13 +6,14 @@ use std::sync::{Arc, Mutex};
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::SimulatedKey;
 use kestrel_node::effect::LedgerTask;
+use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
 use kestrel_protocol::message::peer::{PEER_MESSAGE_BYTES_MAX, PeerMessage};
 use kestrel_storage::{ArchiveCheck, Disk, DiskFile, DiskLock, OpenMode, Store};
 
 use crate::fixture::{
     Node, Promises, check_final_runs, create_cluster, create_filled_disk, create_forked_run,
-    create_options, create_store, get_point, list_paths,
+    create_options, create_run, create_store, get_point, list_paths,
 };
 use crate::peers::{LAST_SEQUENCE, create_source, request_answer};
 
@@ -96,21 +97,16 @@ fn prune_during_a_read_is_not_reported_as_damage() {
     assert!(!error.is_damage(), "{error}");
 }
 
-/// A backup target that is so slow that `source` takes a checkpoint during the copy of each file.
-struct SlowDisk {
+/// A backup target that calls `handle_creation` with the path of each new file.
+struct ObservedDisk<F> {
     disk: SimulatedDisk,
-    source: Mutex<Node>,
+    handle_creation: F,
 }
 
-impl Disk for SlowDisk {
+impl<F: Fn(&str) + Send + Sync> Disk for ObservedDisk<F> {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
-        if mode == OpenMode::Create && !path.starts_with("log/") {
-            let mut source = self.source.lock().unwrap();
-            let last = source.get_voted_sequence() + 30;
-            source
-                .append_through(last, &mut Promises::default())
-                .unwrap();
-            source.poll_until_idle();
+        if mode == OpenMode::Create {
+            (self.handle_creation)(path);
         }
         self.disk.open_file(path, mode)
     }
@@ -148,12 +144,84 @@ impl Disk for SlowDisk {
 fn backup_ends_although_each_copied_file_outlasts_a_checkpoint() {
     let (_, source) = create_source();
     let (store, disk) = (source.store.clone(), SimulatedDisk::new(1));
+    let source = Mutex::new(source);
+    let handle_creation = move |path: &str| {
+        if !path.starts_with("log/") {
+            let mut source = source.lock().unwrap();
+            let last = source.get_voted_sequence() + 30;
+            source
+                .append_through(last, &mut Promises::default())
+                .unwrap();
+            source.poll_until_idle();
+        }
+    };
     store
-        .back_up(Arc::new(SlowDisk {
+        .back_up(Arc::new(ObservedDisk {
             disk: disk.clone(),
-            source: source.into(),
+            handle_creation,
         }))
         .unwrap();
     let (base, last) = check_final_runs(&create_store(&disk, 2)).unwrap();
     assert!(base == 0 && last >= LAST_SEQUENCE, "{base} to {last}");
+}
+
+#[test]
+fn salvage_refuses_a_backup_directory_without_replica_data() {
+    let [disk, target, mount_point] = [0, 1, 2].map(SimulatedDisk::new);
+    drop(mount_point.lock().unwrap());
+    mount_point.create_directory("data").unwrap();
+    let result = create_store(&disk, 0).write_salvage_file(
+        Arc::new(target),
+        &[Arc::new(mount_point)],
+        &SimulatedKey::new(0),
+        Timestamp(1),
+    );
+    assert!(result.unwrap_err().to_string().contains("not a backup"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a synced vote is dropped without a fence")]
+fn known_issue_damage_to_the_last_synced_frame_passes_for_a_torn_write() {
+    let disk = SimulatedDisk::new(0);
+    Node::create(&disk)
+        .append_through(2, &mut Promises::default())
+        .unwrap();
+    disk.lose_power();
+    let encoded = codec::encode(&create_run(2, 2).batches[0]);
+    for (path, contents) in disk.read_files() {
+        if let Some(offset) = memchr::memmem::find(&contents, &encoded) {
+            disk.flip_bit(&path, 8 * offset).unwrap();
+        }
+    }
+
+    let node = Node::open(create_store(&disk, 2)).unwrap();
+    assert!(
+        node.is_fenced() || node.get_voted_sequence() == 2,
+        "known issue: a synced vote is dropped without a fence"
+    );
+}
+
+#[test]
+fn backup_fails_if_only_its_copy_of_the_base_is_damaged() {
+    let source = create_filled_disk(LAST_SEQUENCE);
+    let store = create_store(&source, 2);
+    store.prune(Sequence(u64::MAX)).unwrap();
+    let base_path = list_paths(&source, ".checkpoint").remove(0);
+    source.flip_bit(&base_path, 100).unwrap();
+    let handle_creation = move |path: &str| {
+        if path == base_path {
+            source.flip_bit(path, 100).unwrap();
+        }
+    };
+    let target = ObservedDisk {
+        disk: SimulatedDisk::new(1),
+        handle_creation,
+    };
+    assert!(
+        store
+            .back_up(Arc::new(target))
+            .unwrap_err()
+            .to_string()
+            .contains("repeat the backup")
+    );
 }

@@ -167,3 +167,11 @@ fn inspection_names_a_damaged_configuration_or_pin() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a true backup is refused")]
+fn known_issue_true_backup_is_refused_once_its_signers_are_replaced() {
+    let backup = Arc::new(create_filled_disk(LAST_SEQUENCE));
+    let result = create_store(&SimulatedDisk::new(1), 2).restore(backup);
+    assert!(result.is_ok(), "known issue: a true backup is refused");
+}

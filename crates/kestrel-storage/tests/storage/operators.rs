@@ -141,3 +141,28 @@ fn power_loss_at_every_operation_of_a_restore_is_fenced() {
         }
     }
 }
+
+#[test]
+fn interrupted_init_or_restore_can_be_repeated_until_the_replica_has_run() {
+    let backup = Arc::new(create_filled_disk(LAST_SEQUENCE));
+    for is_restore in [false, true] {
+        let fill_disk = |disk: &SimulatedDisk| match is_restore {
+            true => create_store(disk, 2).restore(backup.clone()),
+            false => create_store(disk, 2).initialize(),
+        };
+        let complete_disk = SimulatedDisk::new(0);
+        fill_disk(&complete_disk).unwrap();
+
+        for has_run in [false, true] {
+            let disk = SimulatedDisk::new(0);
+            disk.schedule_failure(DiskFailure::Halt, complete_disk.get_operation_count() - 5);
+            assert!(fill_disk(&disk).is_err());
+            disk.cancel_failure();
+            disk.lose_power();
+            if has_run {
+                Node::open(create_store(&disk, 3)).unwrap();
+            }
+            assert_eq!(fill_disk(&disk).is_err(), has_run);
+        }
+    }
+}

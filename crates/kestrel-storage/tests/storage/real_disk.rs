@@ -1,10 +1,11 @@
 //! The real file system, with readers that run beside the replica.
 
+use std::os::unix::fs::{MetadataExt, chown};
 use std::sync::Arc;
 use std::thread;
 
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_storage::{RealDisk, StorageError, StorageOptions, Store};
+use kestrel_storage::{Disk, OpenMode, RealDisk, StorageError, StorageOptions, Store};
 
 use crate::fixture::{BATCH_COUNT, CLUSTER, Node, Promises, check_final_runs, create_store};
 
@@ -102,4 +103,23 @@ fn checkpoints_reuse_files_but_not_the_base_of_the_archive() {
     }
     assert!(node.store.inspect().unwrap().checkpoint_bytes > 1 << 20);
     assert_eq!(check_final_runs(&node.store).unwrap(), (base.0, 180));
+}
+
+#[test]
+fn files_that_root_creates_belong_to_the_owner_of_the_data_directory() {
+    const OWNER: u32 = 65_534;
+    let directory = tempfile::tempdir().unwrap();
+    if directory.path().metadata().unwrap().uid() == 0 {
+        chown(directory.path(), Some(OWNER), Some(OWNER)).unwrap();
+    }
+    let expected = directory.path().metadata().unwrap().uid();
+    let disk = RealDisk::new(directory.path());
+    disk.create_directory("pinned").unwrap();
+    disk.open_file("pinned/proof", OpenMode::Create).unwrap();
+    for path in ["pinned", "pinned/proof"] {
+        assert_eq!(
+            directory.path().join(path).metadata().unwrap().uid(),
+            expected
+        );
+    }
 }

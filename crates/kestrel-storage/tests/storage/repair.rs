@@ -264,3 +264,15 @@ fn unreadable_log_fences_and_is_kept() {
         }
     }
 }
+
+#[test]
+fn damaged_block_that_nobody_reads_is_found_and_fetched_again() {
+    let (disk, mut node) = create_source();
+    disk.flip_bit(&list_paths(&disk, ".runs")[1], 8 * 200)
+        .unwrap();
+    let error = check_final_runs(&node.store).unwrap_err();
+    assert!(error.to_string().contains("kestrel data repair"), "{error}");
+
+    run_backfill(&mut node, 12, |_, first| answer_correctly(first));
+    assert_eq!(check_final_runs(&node.store).unwrap(), (0, LAST_SEQUENCE));
+}

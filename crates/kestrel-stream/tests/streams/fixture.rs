@@ -259,6 +259,7 @@ impl Fixture {
                     let cursor = Cursor {
                         sequence: Sequence(sequence),
                         index: index as u32,
+                        ..Cursor::default()
                     };
                     events.push(StreamEvent {
                         cursor,

@@ -203,12 +203,10 @@ fn damaged_files_are_gaps_and_never_silence() {
     let result = fixture.read_events(&mut subscriber, 120);
     assert!(
         matches!(
-            result,
-            Err(StreamError::Expired {
-                cursor: Cursor::GENESIS,
-                ..
-            })
-        ),
+                    result,
+                    Err(StreamError::Expired {
+        cursor, .. }) if cursor == Cursor::GENESIS
+                ),
         "{result:?}"
     );
     fixture.assert_stream(Topic::Private, 101..=120);

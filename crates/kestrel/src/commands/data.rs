@@ -88,7 +88,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Backup { data, to } => {
             let replica = data.load()?;
             print_notice!("Copying replica {} to {}", replica.id, to.display());
-            replica
+            let problems = replica
                 .store
                 .back_up(Arc::new(RealDisk::create_private(&to)))?;
             let copy = create_store(replica.config.cluster.clone(), replica.id, &to);
@@ -101,8 +101,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             for gap in check.gaps {
                 print_notice!("warning: {}", describe_gap(gap));
             }
-            if let Err(error) = replica.store.check_base() {
-                print_notice!("warning: {error}");
+            for problem in problems {
+                print_notice!("warning: {problem}");
             }
             print_line!(
                 "Backed up replica {} to {}. The backup holds no private key.",

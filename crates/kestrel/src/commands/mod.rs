@@ -98,12 +98,6 @@ pub enum AuditCommand {
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
-    let result = dispatch_command(command);
-    crate::logging::flush_log(result.is_err());
-    result
-}
-
-fn dispatch_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => cluster_init::run_command(arguments),

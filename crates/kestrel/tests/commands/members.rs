@@ -444,3 +444,40 @@ fn salvage_recovers_a_cluster_whose_members_have_changed() {
         "filled 3",
     );
 }
+
+#[test]
+fn replica_that_was_down_during_its_move_listens_at_the_new_address() {
+    let mut venue = Venue::new(Fixture::create_cluster(4).start());
+    venue.fixture.stop_replica(3);
+    let _occupied_port = TcpListener::bind(venue.get_address(3)).unwrap();
+    venue.copy_cluster_file("host-3");
+    let [source, target] =
+        ["replica-3", "host-3/replica-3"].map(|name| venue.fixture.get_path(name));
+    fs::rename(source, target).unwrap();
+
+    venue.move_replica(3, &find_free_address());
+    venue.start_member(3, "host-3");
+    venue.fixture.wait_for_all();
+}
+
+#[test]
+fn replica_that_waits_for_its_approval_survives_a_hangup() {
+    let mut venue = Venue::new(Fixture::create_cluster(4).start());
+    let directory = venue.create_member(3, &find_free_address());
+    venue.start_member(3, &directory);
+    wait_until("the new replica waits", || {
+        venue
+            .fixture
+            .read_file("new-3/test.log")
+            .contains("not a member's key")
+    });
+    venue.joined_replicas[0].send_signal(libc::SIGHUP);
+
+    let evicted_process_id = venue.fixture.read_process_id(3);
+    venue.approve_change("member new-3/public/firm-3.toml", 3);
+    wait_until("the evicted replica exits", || {
+        !is_running(evicted_process_id)
+    });
+    assert_eq!(venue.joined_replicas[0].0.try_wait().unwrap(), None);
+    venue.fixture.wait_for_all();
+}

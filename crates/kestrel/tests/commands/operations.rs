@@ -1,6 +1,8 @@
 //! Rolling restarts, backup and restore, inspection, and recovery from more than `f` lost disks.
 
 use std::fs;
+use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -12,7 +14,7 @@ use kestrel_client::{Acknowledgement, Client, ClientId, Endpoints, Options, Sess
 use kestrel_config::ClusterConfig;
 
 use crate::audit::trade_past_checkpoint;
-use crate::fixture::{Fixture, TIMEOUT, assert_contains, wait_until};
+use crate::fixture::{Fixture, Process, TIMEOUT, assert_contains, wait_until};
 
 const ORDERS_IN_FLIGHT: u64 = 20;
 const LOAD_PAUSE: Duration = Duration::from_millis(10);
@@ -278,4 +280,73 @@ fn damaged_archive_is_reported_and_fetched_again_after_a_repair() {
         &fixture.run("audit verify --log log"),
         "valid from batch 1 ",
     );
+}
+
+#[test]
+fn replica_whose_standard_error_is_full_votes_and_stops() {
+    let mut fixture = Fixture::create_cluster(4);
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    // SAFETY: the descriptor is open, and the call accesses no memory of this process.
+    let capacity = unsafe { libc::fcntl(writer.as_raw_fd(), libc::F_GETPIPE_SZ) };
+    writer.write_all(&vec![0; capacity as usize]).unwrap();
+    let mut replica = Process(
+        fixture
+            .create_command("replica --id 0")
+            .stderr(writer)
+            .spawn()
+            .unwrap(),
+    );
+    (1..4).for_each(|id| fixture.start_replica(id));
+    fixture.wait_for_all();
+
+    replica.send_signal(libc::SIGTERM);
+    wait_until("the replica exits", || {
+        replica.0.try_wait().unwrap().is_some()
+    });
+}
+
+#[test]
+fn fatal_error_is_a_line_of_the_json_log() {
+    let output = Fixture::create_empty().collect_output("replica --id 0 --log-format json");
+    let line: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
+    assert_eq!(
+        (output.status.code(), line["level"].as_str()),
+        (Some(1), Some("ERROR"))
+    );
+}
+
+#[test]
+fn registration_replaces_the_label_key_of_another_client_key_and_allows_its_restoration() {
+    const CLIENT: u32 = 1_000_001;
+    let fixture = Fixture::create_cluster(4).start();
+    let public_name = format!("public/client-{CLIENT}.pub");
+    let read_label_key = || {
+        let paths = fs::read_dir(fixture.get_path("labels"))
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        let mut names = paths.map(|path| path.to_str().unwrap().to_owned());
+        let name = names
+            .find(|name| name.contains(&format!("client-{CLIENT}-")) && name.ends_with(".key"));
+        fs::read_to_string(name.unwrap()).unwrap()
+    };
+    for directory in ["first", "second"] {
+        fixture.run(&format!("keys client --id {CLIENT} --dir {directory}"));
+    }
+    fs::create_dir_all(fixture.get_path("public")).unwrap();
+    fs::copy(
+        fixture.get_path(&format!("first/{public_name}")),
+        fixture.get_path(&public_name),
+    )
+    .unwrap();
+    fixture.run("keys labels");
+    let unregistered_key = read_label_key();
+
+    fixture.run(&format!(
+        "firm register {CLIENT} --firm 0 --public-key second/{public_name}"
+    ));
+    let expected = read_label_key();
+    assert_ne!(expected, unregistered_key);
+    fs::remove_dir_all(fixture.get_path("labels")).unwrap();
+    fixture.run("keys labels");
+    assert_eq!(read_label_key(), expected);
 }

@@ -2,6 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::Value;
 
 use crate::audit::trade_past_checkpoint;
 use crate::fixture::{Fixture, assert_contains, join_output, wait_until};
@@ -283,7 +287,7 @@ fn data_directory_in_memory_is_refused_except_for_development() {
             .success()
     );
 
-    let mut assemble = "cluster assemble --name venue --symbols ACME".to_owned();
+    let mut assemble = "cluster assemble --name development --symbols ACME".to_owned();
     for id in 0..4 {
         assert!(
             run_in_memory(
@@ -301,5 +305,56 @@ fn data_directory_in_memory_is_refused_except_for_development() {
         let output = run_in_memory(arguments, ".");
         assert!(!output.status.success());
         assert_contains(&join_output(&output), "it is on tmpfs or ramfs");
+    }
+}
+
+#[test]
+fn cursor_of_a_lost_history_is_refused_and_the_others_resume() {
+    let watch_fill = |fixture: &Fixture, cursor: &str| {
+        let line = fixture.run(&format!("watch executions --after {cursor} --count 1"));
+        let event: Value = serde_json::from_str(&line).unwrap();
+        (
+            event["kind"]["execution"]["quantity"].as_u64().unwrap(),
+            event["cursor"].as_str().unwrap().to_owned(),
+        )
+    };
+    let mut fixture = Fixture::create_cluster(4).start();
+    fixture.run("order sell ACME 100 --price 5");
+    fixture.run("order buy ACME 1 --price 5 --client 1");
+    let (_, kept_cursor) = watch_fill(&fixture, "1:0");
+    export_symbols(&fixture, 0, 2);
+    fixture.run("data backup --replica 0 --to backup");
+    fixture.run("order buy ACME 2 --price 5 --client 1");
+    let (_, mut lost_cursor) = watch_fill(&fixture, &kept_cursor);
+
+    // The second recovery from the same backup loses the history that the first has begun.
+    for quantity in [3, 5] {
+        stop_all_replicas(&mut fixture);
+        (0..4).for_each(|id| fixture.remove_data(id));
+        write_salvage_files(&fixture);
+        fixture.run(&format!("{} --backup backup", read_manual_commands(0)[0]));
+        recover_all_replicas(&fixture);
+        // A history is named by the second in which it begins.
+        thread::sleep(Duration::from_secs(1));
+        fixture = fixture.start();
+        for quantity in [quantity, quantity + 1] {
+            fixture.run(&format!("order buy ACME {quantity} --price 5 --client 1"));
+        }
+
+        let _watch = fixture.spawn(
+            &format!("watch executions --after {lost_cursor}"),
+            &format!("watch-{quantity}.log"),
+        );
+        wait_until("the lost cursor is refused", || {
+            fixture
+                .read_file(&format!("watch-{quantity}.log"))
+                .contains("has given up the history")
+        });
+        let (first_quantity, new_cursor) = watch_fill(&fixture, &kept_cursor);
+        assert_eq!(
+            [first_quantity, watch_fill(&fixture, &new_cursor).0],
+            [quantity, quantity + 1]
+        );
+        lost_cursor = new_cursor;
     }
 }

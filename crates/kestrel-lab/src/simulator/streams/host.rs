@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::{ClientId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
+use kestrel_protocol::stream::HistoryStart;
 use kestrel_stream::{EventRecorder, StreamMessage, StreamOptions, StreamService, StreamWorkers};
 
 use crate::simulator::node::Machine;
@@ -72,6 +73,10 @@ impl EventSink for StreamHost {
 
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
         self.recorder.emit_event(audience, event);
+    }
+
+    fn note_history_starts(&mut self, starts: Option<&[HistoryStart]>) {
+        self.recorder.note_history_starts(starts);
     }
 
     fn note_revocation(&mut self, client: ClientId) {

@@ -174,3 +174,16 @@ fn lifted_fence_stays_lifted_although_a_peer_remembers_a_lost_vote() {
     venue.world.start_node(erased_nodes[0]).unwrap();
     venue.world.wait_for_completion(request).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: a final batch is lost")]
+fn known_issue_batch_that_every_disk_has_lost_alike_is_not_recovered() {
+    let mut venue = Venue::create_idle(1);
+    let (batches, _) = destroy_final_batch(&mut venue);
+    let recovered = venue.recover_all_nodes()[0].tip;
+    assert_eq!(
+        recovered,
+        batches.last().unwrap().get_point(),
+        "known issue: a final batch is lost"
+    );
+}
