@@ -11,5 +11,5 @@ the gap's end, or with only current signers once no other peer has it.
 
 **Test.** `backfill_refuses_a_proven_history_that_does_not_lead_to_its_own`.
 
-**Cost and limits.** Each batch is fetched `f + 1` times, so the pause between requests fell from 50 to 20 ms. A long range
-with an evicted signer that at most `f` peers hold is no longer fetched.
+**Cost and limits.** Each batch is fetched `f + 1` times, so the pause between requests fell from 50 to 20 ms. At first this
+[gave up some true batches](bug-backfill-gives-up-after-eviction.md).

@@ -11,4 +11,4 @@
 
 **Test.** `session_of_a_lost_history_is_not_taken_for_a_closed_one`.
 
-**Cost and limits.** A process that stays connected through a recovery gets that error also if its session is closed later.
+**Cost and limits.** At first it also covered [sessions that had survived](bug-surviving-session-reported-as-lost.md).

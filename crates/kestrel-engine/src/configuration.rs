@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use kestrel_protocol::batch::RecoveryPoint;
 use kestrel_protocol::cluster::{Genesis, Limits};
-use kestrel_protocol::ids::{ReplicaId, RulesVersion};
+use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RulesVersion, SessionId};
 use kestrel_protocol::membership::{MemberEntry, Membership};
 use kestrel_protocol::quota::Quotas;
 
@@ -28,6 +28,9 @@ pub struct Configuration {
     /// Oldest first. Snapshots hold them from rules version 4 on.
     #[serde(skip)]
     pub recoveries: Vec<RecoveryPoint>,
+    /// The sessions that existed at the last recovery, sorted. Snapshots hold them if there was one.
+    #[serde(skip)]
+    pub surviving_sessions: Arc<Vec<(ClientId, SessionId, Epoch)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +59,7 @@ impl Configuration {
             started_number: 0,
             joining_firm: None,
             recoveries: Vec::new(),
+            surviving_sessions: Arc::default(),
             rules_version: RulesVersion::INITIAL,
             limits: genesis.limits,
             firms: Membership::from_genesis(genesis)

@@ -102,21 +102,26 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         }
     }
 
-    /// Returns the refusal of a request in `epoch` whose session does not exist.
+    /// Returns the refusal of a request whose session does not exist.
     #[cold]
     pub(super) fn explain_missing_session(
         &self,
         client: ClientIndex,
-        epoch: Epoch,
+        request: &Request<'_>,
     ) -> SessionError {
+        let epoch = request.epoch;
         let client = &self.state.clients[client];
         let epoch_floor = self.state.configuration.get_epoch_floor();
         let current = client.state.closed_epoch.max(epoch_floor);
+        let survivors = &self.state.configuration.surviving_sessions;
+        let has_survived = survivors
+            .binary_search(&(client.registration.id, request.session, epoch))
+            .is_ok();
         if !(Epoch(1)..=current).contains(&epoch) {
             SessionError::WrongEpoch { current }
         } else if client.registration.is_revoked {
             SessionError::Revoked
-        } else if epoch <= epoch_floor {
+        } else if epoch <= epoch_floor && !has_survived {
             SessionError::HistoryLost
         } else {
             SessionError::Closed

@@ -56,7 +56,18 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
                 .min(u32::MAX / 2),
         );
 
-        self.update_configuration(|Configuration { recoveries, .. }| {
+        let mut sessions = Vec::from_iter(state.sessions.iter_sessions().map(|session| {
+            (
+                state.clients[session.client].registration.id,
+                session.id,
+                session.epoch,
+            )
+        }));
+        sessions.sort_unstable();
+
+        self.update_configuration(|configuration| {
+            configuration.surviving_sessions = sessions.into();
+            let recoveries = &mut configuration.recoveries;
             let is_full = recoveries.len() >= RECOVERY_COUNT_MAX;
             let replaced = recoveries.pop_if(|_| is_full);
             recoveries.push(RecoveryPoint {

@@ -47,7 +47,7 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
             return Ok(());
         }
 
-        let session = session.ok_or_else(|| self.explain_missing_session(client, request.epoch))?;
+        let session = session.ok_or_else(|| self.explain_missing_session(client, request))?;
         let current = self.state.sessions[session].epoch;
         if request.epoch != current {
             return Err(SessionError::WrongEpoch { current });

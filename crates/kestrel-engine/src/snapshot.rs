@@ -99,6 +99,9 @@ impl<S: StateMachine> Engine<S> {
             codec::encode_into(&state.configuration, output);
             if state.configuration.rules_version >= RulesVersion::V4 {
                 codec::encode_into(&state.configuration.recoveries, output);
+                if !state.configuration.recoveries.is_empty() {
+                    codec::encode_into(&state.configuration.surviving_sessions, output);
+                }
             }
             codec::encode_into(&state.work_shares, output);
             codec::encode_into(&state.approvals.withdrawals, output);
@@ -209,6 +212,9 @@ fn restore_configuration(
     let mut configuration: Configuration = codec::decode_prefix(input)?;
     if version >= RulesVersion::V4 {
         configuration.recoveries = codec::decode_prefix(input)?;
+        if !configuration.recoveries.is_empty() {
+            configuration.surviving_sessions = codec::decode_prefix(input)?;
+        }
     }
     if configuration.rules_version != version {
         return Err(DecodeError::Invalid(

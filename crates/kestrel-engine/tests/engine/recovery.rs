@@ -129,3 +129,20 @@ fn session_of_a_lost_history_is_not_taken_for_a_closed_one() {
     };
     fixture.assert_outcome(lost_request, Outcome::Refused(SessionError::HistoryLost));
 }
+
+#[test]
+fn session_that_has_survived_a_recovery_is_closed_like_any_other() {
+    let mut fixture = Fixture::new(Limits::default());
+    execute_empty_batch(&mut fixture, BatchKind::Recovery(RulesVersion::CURRENT));
+    let snapshot = create_snapshot(&fixture.engine);
+    fixture.engine = Engine::restore(
+        create_cluster(Limits::default()),
+        &snapshot,
+        Mode::Speculative,
+    )
+    .unwrap();
+
+    let close = create_request(0, Action::Close);
+    fixture.assert_outcome(close, Outcome::Closed);
+    fixture.assert_outcome(close, Outcome::Refused(SessionError::Closed));
+}

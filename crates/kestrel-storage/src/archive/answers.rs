@@ -32,6 +32,12 @@ impl Answers {
         Some(self.runs.values().next()?[0].batches[0].get_sequence())
     }
 
+    pub fn get_longest_batch_count(&self) -> Option<u64> {
+        let count_batches =
+            |runs: &Vec<FinalRun>| runs.iter().map(|run| run.batches.len() as u64).sum();
+        self.runs.values().map(count_batches).max()
+    }
+
     pub fn has_answer(&self, peer: ReplicaId) -> bool {
         self.runs.contains_key(&peer)
     }

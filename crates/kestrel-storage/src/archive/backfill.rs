@@ -54,6 +54,8 @@ impl BackfillRequest {
 struct Pass {
     /// No peer has supplied the gaps before this sequence.
     cursor: Sequence,
+    /// Where to continue once the end of a gap is filled, whose start was answered without a sufficient proof.
+    restart_sequence: Option<Sequence>,
     /// Whether something that was given up may still be available, because a peer was silent or a transfer failed.
     is_incomplete: bool,
     /// Each peer's verified offer that has not been tried.
@@ -188,6 +190,16 @@ impl Backfill {
             {
                 runs.iter()
                     .try_for_each(|run| archive.append_run(Source::Backfill, run))?;
+                if runs
+                    .last()
+                    .is_some_and(|run| run.get_last_sequence() >= gap.last)
+                {
+                    self.pass.cursor = self
+                        .pass
+                        .restart_sequence
+                        .take()
+                        .unwrap_or(self.pass.cursor);
+                }
                 self.clear_failures();
                 continue;
             }
@@ -199,6 +211,14 @@ impl Backfill {
                 return Ok(Some(BackfillRequest { peer, subject }));
             }
             self.pass.cursor = self.resume_sequence.unwrap_or(gap.last.next());
+            // Only the hash chain can prove the remaining answers, so the gap is filled from its end.
+            if let Some(batch_count) = self.answers.get_longest_batch_count() {
+                let tail_count = (batch_count * 3 / 4)
+                    .max(1)
+                    .min((gap.last.0 - gap.first.0).div_ceil(2));
+                self.pass.cursor = self.pass.cursor.min(Sequence(gap.last.0 + 1 - tail_count));
+                self.pass.restart_sequence.get_or_insert(gap.first);
+            }
             self.pass.is_incomplete |= self.has_silent_peer;
             self.clear_failures();
         }
@@ -257,8 +277,8 @@ impl Backfill {
         }) else {
             return Ok(None);
         };
-        // A base would hide the batches before the gap, which may not be exported yet.
-        let directory = if gap.first == archive.get_first_sequence() {
+        // A base hides every batch that it covers, and those may not be exported yet.
+        let directory = if gap.first == archive.get_first_sequence() && gap.last == point.sequence {
             ARCHIVE_DIRECTORY
         } else {
             PIN_DIRECTORY

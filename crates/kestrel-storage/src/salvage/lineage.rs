@@ -90,7 +90,7 @@ impl LatestBatch {
     }
 
     /// Returns whether the checkpoint at `point`, whose last batch has `timestamp`, is longer and older than this batch's
-    /// history without continuing it.
+    /// history, and conflicts with it. Time alone proves nothing, because it can step back.
     pub fn supersedes_checkpoint(
         &self,
         cluster: &Cluster,
@@ -100,6 +100,6 @@ impl LatestBatch {
     ) -> bool {
         point.sequence > self.point.sequence
             && timestamp < self.timestamp
-            && Lineage::trace_files(cluster, files, point).compare_point(self.point) != Some(true)
+            && Lineage::trace_files(cluster, files, point).compare_point(self.point) == Some(false)
     }
 }

@@ -81,7 +81,7 @@ impl Store {
             }
             Ok(())
         })?;
-        let final_timestamp = engine.get_timestamp().max(latest.timestamp);
+        let final_timestamp = engine.get_timestamp();
 
         let mut start = select_start(cluster, &files, &mut history);
         for batch in &start.chain.batches {
@@ -281,18 +281,28 @@ fn check_files(
     let is_written_before = |file: &SalvageFile, time: Timestamp| {
         file.summary.created_at.0.saturating_add(skew_max_us) < time.0
     };
-    let progress_time = options.last_progress_time.map(|time| time.min(options.now));
+    let progress_time = options
+        .last_progress_time
+        .filter(|time| *time <= options.now);
     let final_timestamp = final_timestamp.max(progress_time.unwrap_or_default());
 
     // A replica that has lost every record of time knows only that the cluster had stopped when it wrote its own file.
     let (own, others) = files
         .split_first()
         .expect("the own export is the first file");
+    // It matters only if the others can form a quorum without an intact log, which would report the later history.
+    let mut claimed_intact = Holders::default();
+    for file in others.iter().filter(|file| file.summary.has_votes) {
+        claimed_intact.insert(file.replica);
+    }
+    let needs_stop_time = !own.summary.has_votes
+        && progress_time.is_none()
+        && claimed_intact.get_count() <= cluster.get_fault_limit();
     let stop_time = (others.iter())
         .filter(|file| file.replica == own.replica && file.summary.endorsement.is_none())
         .map(|file| file.summary.created_at)
         .max()
-        .filter(|_| !own.summary.has_votes && progress_time.is_none());
+        .filter(|_| needs_stop_time);
     for file in files
         .iter()
         .filter(|file| file.summary.endorsement.is_none())

@@ -8,7 +8,8 @@ use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_storage::Disk;
 
 use crate::fixture::{
-    Node, Promises, check_final_runs, create_forked_run, create_store, get_point, list_paths,
+    Node, Promises, check_final_runs, create_filled_disk, create_forked_run, create_store,
+    get_point, list_paths,
 };
 use crate::peers::{
     LAST_SEQUENCE, answer_correctly, create_rebuilt_node, create_source, deliver_message,
@@ -102,4 +103,13 @@ fn backfill_refuses_a_proven_history_that_does_not_lead_to_its_own() {
         node.opened.background.flush().unwrap();
         assert_eq!(check_final_runs(&node.store).unwrap(), (0, LAST_SEQUENCE));
     }
+}
+
+#[test]
+fn lost_first_file_does_not_hide_the_batches_up_to_the_base_of_the_peers() {
+    let disk = create_filled_disk(LAST_SEQUENCE);
+    disk.remove_file(&list_paths(&disk, ".runs")[0]).unwrap();
+    let mut node = Node::open(create_store(&disk, 2)).unwrap();
+    fetch_from_source(&mut node, &mut create_pruned_source().0);
+    assert_eq!(node.store.find_base_sequence().unwrap(), None);
 }

@@ -84,20 +84,14 @@ fn backfill_stores_the_true_history_although_a_peer_forges_proofs_with_evicted_k
 }
 
 #[test]
-fn backfill_from_one_peer_needs_current_signers_or_a_chain_to_the_own_history() {
-    for (evicted_count, is_linked, is_filled) in [
-        (0, false, true),
-        (1, false, false),
-        (1, true, true),
-        (2, false, false),
-        (2, true, false),
-    ] {
+fn backfill_from_one_peer_needs_proofs_that_a_correct_member_has_signed() {
+    for (evicted_count, is_filled) in [(1, true), (2, false)] {
         let mut node = open_node_with_gap(evicted_count);
         let gap_length = node.opened.background.get_status().missing_batch_count;
         run_backfill(&mut node, 2, |peer, first| {
-            Some(Vec::from_iter((peer.0 == 2).then(|| {
-                create_run(first, if is_linked { LAST_SEQUENCE } else { first + 9 })
-            })))
+            Some(Vec::from_iter(
+                (peer.0 == 2).then(|| create_run(first, first + 9)),
+            ))
         });
         let missing_count = node.opened.background.get_status().missing_batch_count;
         assert_eq!(missing_count, if is_filled { 0 } else { gap_length });

@@ -178,3 +178,41 @@ fn salvage_file_with_the_longest_chain_of_configurations_is_read() {
     let report = plan_recovery(&store, &SimulatedDisk::new(1), None).report;
     assert_eq!(report.missing_replicas, [1, 2, 3].map(ReplicaId));
 }
+
+#[test]
+fn checkpoint_is_used_although_an_unlinked_earlier_batch_has_a_later_timestamp() {
+    // No file links the two histories, so they look like one whose clocks have stepped back in between.
+    let [directory, stopped_disk] = [0, 1].map(SimulatedDisk::new);
+    let mut stopped = Node::create(&stopped_disk);
+    stopped.run_task(LedgerTask::Finalize(Arc::new(create_forked_run(
+        get_point(0),
+        3,
+        1,
+    ))));
+    stopped.shut_down();
+    write_salvage_file(&directory, 0, &stopped_disk, &[], NOW);
+
+    let store = create_store(&create_filled_disk(600), 2);
+    let report = plan_recovery(&store, &directory, None).report;
+    assert_eq!((report.tip, report.losses), (get_point(600), Vec::new()));
+}
+
+#[test]
+fn files_may_be_written_in_any_order_if_every_quorum_has_an_intact_log() {
+    let [directory, erased_disk] = [0, 1].map(SimulatedDisk::new);
+    for id in [2, 3] {
+        let disk = SimulatedDisk::new(2);
+        Store::new(
+            Arc::new(disk.clone()),
+            CLUSTER.clone(),
+            ReplicaId(id),
+            create_options(0),
+        )
+        .initialize()
+        .unwrap();
+        write_salvage_file(&directory, id, &disk, &[], PROGRESS_TIME);
+        write_salvage_file(&directory, id - 2, &erased_disk, &[], NOW);
+    }
+    let report = plan_recovery(&create_store(&erased_disk, 2), &directory, None).report;
+    assert_eq!(report.missing_replicas, []);
+}
