@@ -12,4 +12,5 @@ with each faster completion. It also limits an envelope's size, and while it is 
 
 **Test.** `backlog_drains_over_an_uplink_whose_queue_outlasts_a_view`.
 
-**Cost.** After an outage of over 1 s, the window doubles per round trip from at least 4 KiB. The first burst must still drain.
+**Cost.** After an outage of over 1 s, the window doubles per round trip from at least 4 KiB. The first burst must still drain:
+in one run, the 4,000 orders took 99 s and 2.5 MB.

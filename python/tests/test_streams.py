@@ -7,7 +7,7 @@ from pathlib import Path
 
 import kestrel
 import pytest
-from cluster import CLIENT_COUNT, TIMEOUT_SECONDS, Cluster, start_cluster
+from cluster import CLIENT_COUNT, REPLICA_COUNT, TIMEOUT_SECONDS, Cluster, start_cluster
 from kestrel import Client, Event, NewOrder, Session
 
 _client_ids = iter(range(2, CLIENT_COUNT))
@@ -131,3 +131,17 @@ def test_stream_resumes_at_the_cursor_of_its_expiry(tmp_path: Path) -> None:
             assert resume_cursor != cursor
             cursor = resume_cursor
         assert not cursor.endswith(":0")
+
+
+def test_drop_copy_shows_that_a_replace_is_post_only(cluster: Cluster, rival: Session, symbol: str) -> None:
+    # The firms take the client ids in turn, and `rival` is client 1.
+    copy_id = 1 + 2 * REPLICA_COUNT
+    cluster.run_command("firm", "drop-copy", copy_id, "--firm", 1)
+    with kestrel.connect(cluster.directory, copy_id, request_timeout=TIMEOUT_SECONDS) as reader:
+        copies = reader.subscribe("executions")
+        order = rival.execute(NewOrder(symbol, "buy", 1, 1, cl_ord_id="first"))
+        rival.execute(kestrel.Replace(order.client_order_id, 2, 2, is_post_only=True, cl_ord_id="second"))
+
+        changes = (copy.change for copy in copies if isinstance(copy, kestrel.DropCopy))
+        operations = (change.operation for change in changes if isinstance(change, kestrel.CopiedRequest))
+        assert next(operation for operation in operations if isinstance(operation, kestrel.Replace)).is_post_only

@@ -4,6 +4,7 @@
 //! before the first page through a marker after the last one gives the exact depth at that marker.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kestrel_book::{
     DepthLevel, DepthLister, DepthUpdate, Event, EventKind, ExtendedOperation, Price, Side, Symbol,
@@ -15,6 +16,8 @@ use kestrel_protocol::ids::Position;
 use crate::{
     Cursor, Error, EventStream, Response, Session, Start, StreamError, StreamEvent, Topic,
 };
+
+const PROGRESS_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Why a [`DepthFeed`] has failed.
 #[derive(Debug, thiserror::Error)]
@@ -60,7 +63,7 @@ impl DepthFeed {
             later_events: Vec::new(),
         };
         while feed.stream.get_cursor() < cursor {
-            let mut events = feed.stream.next().await?.events;
+            let mut events = read_events(&mut feed.stream, session).await?;
             feed.later_events =
                 events.split_off(events.partition_point(|event| event.cursor < cursor));
             feed.apply_events(&events)?;
@@ -126,6 +129,27 @@ impl DepthFeed {
     }
 }
 
+/// Returns the events of the next update, unless that takes longer than a request of `session` may.
+async fn read_events(
+    stream: &mut EventStream,
+    session: &Session,
+) -> Result<Vec<StreamEvent>, StreamError> {
+    let timeout = session.request_timeout;
+    let read = async {
+        loop {
+            // An idle stream would otherwise report its progress only once a second.
+            match tokio::time::timeout(PROGRESS_REQUEST_INTERVAL, stream.next()).await {
+                Ok(update) => return update,
+                Err(_) => stream.request_progress(),
+            }
+        }
+    };
+    let update = tokio::time::timeout(timeout, read).await;
+    Ok(update
+        .map_err(|_| StreamError::StartTimeout(timeout))??
+        .events)
+}
+
 async fn read_pages(
     session: &Session,
     symbol: Symbol,
@@ -158,7 +182,7 @@ async fn locate_marker(session: &Session) -> Result<(Position, Cursor), DepthErr
         .get_book_result()?;
 
     loop {
-        for stream_event in stream.next().await?.events {
+        for stream_event in read_events(&mut stream, session).await? {
             let event: Event = stream_event.decode()?;
             if event.kind == EventKind::Marker(value) {
                 return Ok((event.position, stream_event.cursor));

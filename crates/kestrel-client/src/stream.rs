@@ -96,6 +96,10 @@ impl EventStream {
             .expect("subscribe waits for the start")
     }
 
+    pub(crate) fn request_progress(&mut self) {
+        self.subscriber.request_progress();
+    }
+
     async fn wait_for_start(&mut self) -> Result<(), StreamError> {
         // The poll that finds the start returns no update.
         while self.subscriber.get_cursor().is_none() {

@@ -14,6 +14,8 @@ use kestrel_client::{
     RequestOptions, Response, Session,
 };
 use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigError};
+use kestrel_protocol::admin::AdminResult;
+use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{PublicKey, SecretKey};
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_storage::Store;
@@ -21,7 +23,8 @@ use serde::de::DeserializeOwned;
 
 use crate::arguments::{DirectoryArgument, create_store, parse_seconds};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
-use crate::delivery;
+use crate::delivery::{self, Destination};
+use crate::describe::describe_result;
 
 /// The default session is this plus the client id. Applications count their sessions from 0, and opening one of
 /// theirs would shut them out of it.
@@ -145,15 +148,32 @@ impl FirmArguments {
             result => result?,
         };
         let identity = (ClientId::from_firm(firm), SessionId(0));
-        Connection::open(
+        let connection = Connection::open(
             config,
             identity,
             key,
             &directory.get_firm_key_path(firm),
             self.common.timeout,
-        )
-        .inspect(|connection| connection.session.release_recovered())
+        )?;
+        connection.report_recovered_results()?;
+        Ok(connection)
     }
+}
+
+/// Returns `None` for a request that has not executed.
+fn describe_recovered_result(response: &Response) -> Option<String> {
+    if let Some(position) = response.position {
+        let result = describe_result(&response.decode().ok()?);
+        return Some(format!("completed at position {position}: {result}"));
+    }
+    Some(match response.decode().ok()? {
+        AdminResult::Refused(error) => format!("was refused: {error}"),
+        AdminResult::Executed { result } => format!(
+            "completed: {}",
+            describe_result(&codec::decode(&result).ok()?)
+        ),
+        _ => "completed: accepted".to_owned(),
+    })
 }
 
 /// Waits up to `timeout` for the other commands that use the key at `path`.
@@ -243,6 +263,23 @@ impl Connection {
             _key_lock: key_lock,
             latest_request: Cell::new(None),
         })
+    }
+
+    /// Prints a note for each result that an interrupted command did not deliver, and then acknowledges them.
+    pub fn report_recovered_results(&self) -> anyhow::Result<()> {
+        for response in self.session.get_recovered() {
+            if let Some(description) = describe_recovered_result(response) {
+                let note = format!(
+                    "note: the earlier request {} {description}\n",
+                    response.number
+                );
+                Destination::Notices
+                    .write_text(note)
+                    .context("cannot write to standard error; nothing was sent")?;
+            }
+        }
+        self.session.release_recovered();
+        Ok(())
     }
 
     /// Executes one operation. After [`Error::OutcomeUnknown`] it may still execute, until the session is resumed.

@@ -51,7 +51,12 @@ fn main() -> ExitCode {
     }
     match error.downcast_ref() {
         Some(kestrel_client::Error::OutcomeUnknown { .. }) => EXIT_OUTCOME_UNKNOWN.into(),
-        _ if delivery::has_undelivered_result() => EXIT_OUTCOME_UNKNOWN.into(),
+        _ if delivery::has_undelivered_result() => {
+            print_notice!(
+                "note: the request has completed; the session's next command shows its result"
+            );
+            EXIT_OUTCOME_UNKNOWN.into()
+        }
         _ if error.is::<commands::InvalidEnvelopes>() => EXIT_INVALID_ENVELOPES.into(),
         _ => ExitCode::FAILURE,
     }

@@ -110,9 +110,11 @@ def decode_market_status(result: Mapping[str, Any]) -> results.MarketStatus:
     return decode_record(results.MarketStatus, result["Market"]["status"])
 
 
-def _decode_operation(operation: Mapping[str, Any], tag: str | None) -> operations.Operation:
-    ((kind, content),) = operation.items()
-    fields = {**content, **_decode_labels(tag)}
+def _decode_operation(request: Mapping[str, Any]) -> operations.Operation:
+    ((kind, content),) = request["operation"].items()
+    fields = {**content, **_decode_labels(request["tag"])}
+    if request.get("replaces_as_post_only"):
+        fields["is_post_only"] = True
     if fields.get("price") is not None:
         fields["price"] = Decimal(fields["price"])
     if kind == "New":
@@ -127,7 +129,7 @@ def _decode_request(position: int, resume_cursor: str, request: Mapping[str, Any
         resume_cursor,
         _decode_timestamp(request["timestamp"]),
         request["session"],
-        _decode_operation(request["operation"], request["tag"]),
+        _decode_operation(request),
         request["outcome"].get("Err"),
         results.Quantities(**quantities) if quantities else None,
     )

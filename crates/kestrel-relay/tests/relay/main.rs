@@ -16,8 +16,8 @@ use faulty_replica::{FloodingReplica, start_refusing_replica};
 use fixture::{Fixture, REPLICA_COUNT, TIMEOUT};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, OperationResult, Quantity, Side};
 use kestrel_client::{
-    Acknowledgement, Client, ClientId, Command, Driver, Endpoints, Event, Options, RequestOptions,
-    SessionId, Start, Subscriptions, Topic, Tuning,
+    Acknowledgement, Client, ClientId, Command, DepthError, DepthFeed, Driver, Endpoints, Event,
+    Options, RequestOptions, SessionId, Start, Subscriptions, Topic, Tuning,
 };
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::codec;
@@ -382,4 +382,40 @@ fn refusals_of_one_replica_delay_no_attach_to_another() {
         driver.poll(Duration::ZERO, |_, _| {}).unwrap();
         driver.get_attached_replicas(0).contains(ReplicaId(2))
     });
+}
+
+#[tokio::test]
+async fn depth_feed_does_not_wait_for_its_snapshot_beyond_the_request_timeout() {
+    let fixture = Fixture::start(|_| {});
+    let relay = start_relay(&fixture, None);
+    let (faulty, active_fault) = start_faulty_relay(&fixture, relay.address);
+    active_fault.set(Fault::DropPages).unwrap();
+    let unanswered = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoints = Endpoints {
+        replicas: vec![unanswered.local_addr().unwrap().into(); REPLICA_COUNT.into()],
+        ..create_endpoints(&fixture, &[faulty.address])
+    };
+    let options = Options {
+        request_timeout: Duration::from_secs(1),
+        ..Options::default()
+    };
+    let client = Client::connect(endpoints, ClientId(0), load_key(&fixture), options).unwrap();
+    let join_until_stream_error = async {
+        loop {
+            if let Ok(session) = client
+                .open_session(SESSION, Acknowledgement::OnDelivery)
+                .await
+                && let Err(DepthError::Stream(_)) =
+                    DepthFeed::join(&session, "A".parse().unwrap()).await
+            {
+                return;
+            }
+        }
+    };
+
+    assert!(
+        tokio::time::timeout(TIMEOUT, join_until_stream_error)
+            .await
+            .is_ok()
+    );
 }

@@ -10,7 +10,9 @@ use kestrel_config::find_free_ports;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::LinkKey;
 use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::message::client::{FromReplica, ToClient};
 use kestrel_protocol::message::relay::FromRelay;
+use kestrel_protocol::stream::{StreamResponse, SubscriptionId};
 use kestrel_relay::{Relay, RelayOptions, RelayStatistics};
 use kestrel_transport::{Dialer, Identity, Link, Listener, Target};
 use mio::{Events, Poll, Token};
@@ -92,10 +94,26 @@ pub enum Fault {
     Stall,
     /// Repeats the latest frames, in both directions, with each new one.
     Replay,
+    /// Delivers everything but the pages of streams.
+    DropPages,
     AlterResults,
     /// Delivers one replica's MAC of each reply, under the id of every replica.
     Impersonate,
     SendMalformed,
+}
+
+fn is_page(frame: &[u8]) -> bool {
+    let Ok(FromReplica::Message {
+        message: ToClient::Stream(payload),
+        ..
+    }) = codec::decode(frame)
+    else {
+        return false;
+    };
+    matches!(
+        codec::decode(&payload),
+        Ok((SubscriptionId(_), StreamResponse::Page(_)))
+    )
 }
 
 /// Returns the frames that a relay with `fault` sends to the client instead of `frame`.
@@ -104,6 +122,9 @@ fn alter_frame(fault: Fault, frame: &[u8]) -> Vec<Vec<u8>> {
     let mut message: FromRelay<'_> = codec::decode(frame).unwrap();
     match (fault, &mut message) {
         (Fault::Stall, FromRelay::Deliver { .. } | FromRelay::Replies { .. }) => return Vec::new(),
+        (Fault::DropPages, FromRelay::Deliver { frame, .. }) if is_page(frame) => {
+            return Vec::new();
+        }
         (Fault::SendMalformed, FromRelay::Deliver { replica, .. }) => *replica = ReplicaId(999),
         (
             Fault::SendMalformed,

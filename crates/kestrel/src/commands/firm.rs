@@ -210,12 +210,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             last,
         } => {
             let client = ClientId(target.client);
-            let count = close_sessions(
-                &target.firm.connect()?,
-                client,
-                SessionId(first),
-                SessionId(last),
-            )?;
+            let connection = target.firm.connect()?;
+            let count = close_sessions(&connection, client, SessionId(first), SessionId(last))?;
             print_line!(
                 "closed {} of client {client}",
                 format_count(count, "session")
@@ -331,11 +327,8 @@ fn set_kill_switch(
         session,
         is_engaged,
     };
-    check_applied(&execute_for_client(
-        &target.firm.connect()?,
-        client,
-        &operation,
-    )?)?;
+    let connection = target.firm.connect()?;
+    check_applied(&execute_for_client(&connection, client, &operation)?)?;
 
     let scope = session
         .map(|id| format!("session {id} of "))
@@ -347,11 +340,8 @@ fn set_kill_switch(
 fn set_drop_copy(target: &TargetArguments, is_enabled: bool) -> anyhow::Result<()> {
     let client = ClientId(target.client);
     let operation = MarketOperation::SetDropCopy(is_enabled);
-    check_applied(&execute_for_client(
-        &target.firm.connect()?,
-        client,
-        &operation,
-    )?)?;
+    let connection = target.firm.connect()?;
+    check_applied(&execute_for_client(&connection, client, &operation)?)?;
 
     let role = if is_enabled {
         "a read-only drop copy"

@@ -17,7 +17,7 @@ use serde_json::json;
 use super::order_list::{list_orders, print_order, read_orders};
 use crate::arguments::parse_seconds;
 use crate::connection::{ClientArguments, Connection};
-use crate::delivery::{self, Destination};
+use crate::delivery;
 use crate::describe::{describe_operation, describe_result};
 use crate::output::format_count;
 
@@ -172,18 +172,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 /// Resumes the session, and reports the results that an interrupted command did not receive.
 pub fn resume_session(arguments: &ClientArguments) -> anyhow::Result<Connection> {
     let connection = arguments.connect()?;
-    for response in connection.session.get_recovered() {
-        if let (Some(position), Ok(result)) = (response.position, response.decode()) {
-            let (number, result) = (response.number, describe_result(&result));
-            let note = format!(
-                "note: the earlier request {number} completed at position {position}: {result}\n"
-            );
-            Destination::Notices
-                .write_text(note)
-                .context("cannot write to standard error; nothing was sent")?;
-        }
-    }
-    connection.session.release_recovered();
+    connection.report_recovered_results()?;
     Ok(connection)
 }
 
@@ -319,7 +308,14 @@ fn cancel_orders(
         Ok(result)
     });
     if let Some(symbol) = symbol.filter(|_| is_symbol_unknown || matches!(total, Ok(0))) {
-        check_filter(&connection, symbol)?;
+        match check_filter(&connection, symbol) {
+            // The mass cancel has completed, whatever becomes of the reads after it.
+            Err(error) if error.is::<kestrel_client::Error>() => print_notice!(
+                "warning: cannot check the spelling of {symbol}: {}",
+                error.root_cause()
+            ),
+            result => result?,
+        }
     }
     let total = total?;
 

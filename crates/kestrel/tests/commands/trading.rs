@@ -431,3 +431,28 @@ fn known_issue_command_does_not_run_if_it_could_not_store_an_eviction() {
         "known issue: a command runs although it could not store an eviction"
     );
 }
+
+#[test]
+fn firm_command_shows_the_undelivered_result_of_the_previous_one() {
+    let fixture = Fixture::create_cluster(4).start();
+    let mut command = fixture.create_command("firm kill-switch engage 0 --firm 0");
+    let output = command.stdout(open_full_device()).output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+
+    assert_contains(
+        &fixture.run("firm clients --firm 0"),
+        "note: the earlier request 1 completed",
+    );
+}
+
+#[test]
+fn mass_cancel_without_a_match_succeeds_at_a_full_cache() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("firm set-quotas 0 cached_results=20 --firm 0");
+    enter_unacknowledged_orders(&fixture, 20);
+
+    assert_contains(
+        &fixture.run("order mass-cancel --symbol ACME --session 7"),
+        "canceled 0 orders",
+    );
+}
