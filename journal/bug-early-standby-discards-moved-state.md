@@ -3,7 +3,7 @@
 - **Found by:** a model that tested the gateway.
 - **Symptom:** The old key's last fill and cancellation were never reported.
 - **Cause:** Only a denied CompID kept an empty directory from the lease, and a moved state that saw a renewal was cleared.
-- **Fix:** The lease and the notes say whether a trader has logged on. A moved state takes the lease at once from an unused holder, and from any holder while it has reports that no one else can rebuild.
+- **Fix:** The lease and the notes say whether a trader has logged on. A moved state takes the lease at once from an unused holder, and from one that started without a moved state. A [first version](bug-stale-directory-deposes-moved-gateway.md) went by its unconfirmed reports.
 - **Test:** `standby_that_starts_first_with_the_new_key_yields_to_the_moved_state`.
 - **Cost:** A trader who has logged on to the early standby goes through one failover. The notes gain a field.
 

@@ -83,6 +83,8 @@ pub enum EventKind {
     /// The client has become a drop copy, or has stopped being one. It needs rules version 4.
     DropCopyStatus {
         is_enabled: bool,
+        /// The firm's other drop copies at that time.
+        other_copies: Vec<ClientId>,
     },
 }
 

@@ -15,7 +15,8 @@ use crate::link::ClusterLink;
 use crate::store::{Header, SessionStore, Table};
 use crate::trading::{
     CONTROL_SESSION, OrderIndex, SessionNote, SessionOrders, create_acquisition,
-    create_term_marker, get_event_session, is_marker_of_later_term, is_own_lease, is_retired_lease,
+    create_term_marker, get_event_session, is_marker_of_later_term, is_other_trader, is_own_lease,
+    is_retired_lease,
 };
 use crate::{GatewayConfig, GatewayError, Store};
 
@@ -37,7 +38,9 @@ fn check_replacement(
     let is_continued = |session: &&SessionStore| {
         let mut configs = config.sessions.iter();
         configs.any(|config| {
-            config.id == session.id && config.drop_copy == session.counters.is_drop_copy
+            config.id == session.id
+                && config.drop_copy == session.counters.is_drop_copy
+                && !is_other_trader(config, session)
         })
     };
     let iter_used = || {
@@ -153,7 +156,7 @@ pub fn assign_client(store: &mut Store, new_client: ClientId, cursor: Option<Cur
         let session = store.change_session(id);
         session.counters.move_cursor = session.counters.move_cursor.max(end_cursor);
         session.counters.is_tracked = true;
-        session.counters.predecessor = old_client.filter(|_| !session.counters.is_drop_copy);
+        session.counters.predecessor = old_client;
         session.counters.irreplaceable_end_index = session.counters.next_message_index;
         session.counters.applied_cursor = Cursor::default();
         session.counters.reported_cursor = Cursor::default();

@@ -260,15 +260,18 @@ impl Book {
     ) -> Result<(), RejectReason> {
         let context = call.context;
         let drop_copies = self.store.market.iter_drop_copies(context.firm);
-        let other_count = drop_copies.filter(|other| *other != context.client).count();
+        let other_copies = Vec::from_iter(drop_copies.filter(|other| *other != context.client));
         require(
-            other_count < DROP_COPIES_PER_FIRM_MAX || !is_enabled,
+            other_copies.len() < DROP_COPIES_PER_FIRM_MAX || !is_enabled,
             RejectReason::DropCopyLimit,
         )?;
         let was_enabled = (self.store.market.drop_copies).contains(&(context.firm, context.client));
         if was_enabled != is_enabled && context.rules_version >= RulesVersion::V4 {
             call.emit_event(Audience::Client(context.client), || {
-                EventKind::DropCopyStatus { is_enabled }
+                EventKind::DropCopyStatus {
+                    is_enabled,
+                    other_copies,
+                }
             });
         }
         self.change_market(MarketChange::DropCopy(

@@ -156,6 +156,8 @@ pub struct Counters {
     pub predecessor: Option<ClientId>,
     /// A note has shown that a trader has logged on to another state directory.
     pub has_logged_on_elsewhere: bool,
+    /// The cluster lacks the ClOrdID of an open order of release 0.1.0.
+    pub has_untagged_orders: bool,
 }
 
 impl Counters {

@@ -537,6 +537,7 @@ impl Channel {
         updates_cursor: bool,
         now: Duration,
     ) {
+        store.counters.has_untagged_orders = !self.index.untagged_ids.is_empty();
         if self.note_writer.has_written_note() {
             let updates_cursor = updates_cursor && self.is_verified;
             self.note_writer

@@ -114,13 +114,23 @@ impl SessionStore {
             _ if cursor < self.counters.applied_cursor => {}
             EventKind::CopiedOrder(copy) => self.store_copied_order(copy),
             EventKind::DropCopy(copy) => self.apply_copied_change(cursor, event.position, copy),
-            EventKind::DropCopyStatus { is_enabled } if cursor >= self.counters.reported_cursor => {
+            // The previous key still had copies when those of this one began.
+            EventKind::DropCopyStatus {
+                is_enabled: true,
+                other_copies,
+            } if self
+                .counters
+                .predecessor
+                .is_some_and(|client| other_copies.contains(&client)) => {}
+            EventKind::DropCopyStatus { is_enabled, .. } => {
                 let text = if *is_enabled {
                     COPIES_BEGIN_TEXT
                 } else {
                     COPIES_END_TEXT
                 };
-                self.queue_news(Some(cursor), MISSED_EVENTS_HEADLINE, text);
+                if cursor >= self.counters.reported_cursor {
+                    self.queue_news(Some(cursor), MISSED_EVENTS_HEADLINE, text);
+                }
                 // An id of these orders can be used again while no copies arrive.
                 self.remove_rows_before(Table::CopiedOrders, u64::MAX);
             }

@@ -38,6 +38,8 @@ pub struct LeaseNote {
     pub is_unused: bool,
     /// The lowest session of the key that may hold a name. Its note has the next one.
     pub first_session: Option<SessionId>,
+    /// No state from another key has held the lease.
+    pub lacks_moved_state: bool,
 }
 
 impl LeaseNote {
@@ -55,6 +57,7 @@ impl LeaseNote {
             is_released: codec::decode_prefix(&mut bytes).unwrap_or_default(),
             is_unused: codec::decode_prefix(&mut bytes).unwrap_or_default(),
             first_session: codec::decode_prefix(&mut bytes).unwrap_or_default(),
+            lacks_moved_state: codec::decode_prefix(&mut bytes).unwrap_or_default(),
         }
     }
 
@@ -145,6 +148,8 @@ pub struct Term {
     pub position: Position,
     /// The key had been retired, so the state that comes back to it has all its reports.
     pub was_retired: bool,
+    /// See [`LeaseNote::lacks_moved_state`].
+    pub lacks_moved_state: bool,
     pub history_cursor: Option<Cursor>,
     pub first_session: Option<SessionId>,
 }
@@ -340,7 +345,15 @@ impl Election {
             return Ok(());
         }
 
-        if !is_own_lease(&lease, &store.header) && !has_precedence(store, &note) {
+        let is_foreign = !is_own_lease(&lease, &store.header);
+        if is_foreign
+            && store
+                .iter_sessions()
+                .any(|session| session.counters.has_untagged_orders)
+        {
+            // Only this state can report those orders. Like a moved one, it learns the rest from the notes.
+            store.header.is_moved = true;
+        } else if is_foreign && !has_precedence(store, &note) {
             self.observe_lease(&lease, now);
             // A state that has just come from another key knows ClOrdIDs that this key's events lack.
             if store.header.client.is_some() && (!store.header.is_moved || self.has_seen_renewal) {
@@ -384,13 +397,14 @@ impl Election {
     }
 }
 
-/// Returns whether `store` has just come from another key, with something that the holder of `note` cannot rebuild.
+/// Returns whether `store` has just come from another key, and the holder of `note` has started without it. A stale copy
+/// that moves after the current state has no precedence.
 fn has_precedence(store: &Store, note: &LeaseNote) -> bool {
-    let mut counters = store.iter_sessions().map(|session| &session.counters);
     store.header.is_moved
-        && counters.any(|counters| {
-            counters.has_irreplaceable_messages() || note.is_unused && !counters.is_unused()
-        })
+        && (note.is_unused || note.lacks_moved_state)
+        && store
+            .iter_sessions()
+            .any(|session| !session.counters.is_unused())
 }
 
 /// Returns whether `store` has moved to the key of `note` from a later key. A copy from an earlier key has moved too.
@@ -418,6 +432,8 @@ fn begin_term(
     header.lineage.holder = draw_holder(random);
     Term {
         number: lease.term,
+        lacks_moved_state: !header.is_moved
+            && (lease.term == 1 || LeaseNote::from_lease(lease).lacks_moved_state),
         position,
         was_retired,
         history_cursor: LeaseNote::from_lease(lease).history_cursor,

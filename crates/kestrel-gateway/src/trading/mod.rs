@@ -43,6 +43,7 @@ use self::leader::Leader;
 pub use self::note::SessionNote;
 pub use self::orders::{NameHash, OrderIndex, PendingRequest, Retirement, SessionOrders};
 use self::ownership::OwnershipProbe;
+pub use self::ownership::is_other_trader;
 use self::requests::Request;
 pub use self::updates::{derive_change, get_event_session};
 use self::venue::Venue;

@@ -96,6 +96,7 @@ impl SessionNote {
             next_session,
             is_drop_copy: counters.is_drop_copy,
             has_irreplaceable_messages: counters.has_missed_events
+                || counters.has_untagged_orders
                 || counters.has_irreplaceable_messages(),
             predecessor: counters.predecessor,
             is_unused: counters.is_unused(),

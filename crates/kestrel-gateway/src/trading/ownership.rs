@@ -111,16 +111,20 @@ impl Ownership {
     }
 }
 
-impl Channel {
-    fn compute_trader_hash(&self) -> Option<u64> {
-        let config = self.config.as_ref().filter(|config| !config.drop_copy)?;
-        Some(xxh3_64(config.comp_id.as_bytes()))
-    }
+fn compute_trader_hash(config: &SessionConfig) -> Option<u64> {
+    (!config.drop_copy).then(|| xxh3_64(config.comp_id.as_bytes()))
+}
 
+/// Returns whether `store` is known to belong to another trader than that of `config`.
+pub fn is_other_trader(config: &SessionConfig, store: &SessionStore) -> bool {
+    let hashes = store.counters.trader_hash.zip(compute_trader_hash(config));
+    hashes.is_some_and(|(stored, configured)| stored != configured)
+}
+
+impl Channel {
     /// Returns whether the session's `id` is configured for another trader than the one whose orders and reports it has.
     pub fn is_owned_by_other_trader(&self, store: &SessionStore) -> bool {
-        let hashes = store.counters.trader_hash.zip(self.compute_trader_hash());
-        hashes.is_some_and(|(stored, configured)| stored != configured)
+        (self.config.as_ref()).is_some_and(|config| is_other_trader(config, store))
     }
 
     /// Gives the session to the configured trader, unless another one has an order or an unconfirmed report in it.
@@ -130,7 +134,9 @@ impl Channel {
                 || self.index.has_open_orders()
                 || store.count_rows(Table::Requests) > 0
                 || store.find_unconfirmed_cursor().is_some());
-        if !has_other_trader && let hash @ Some(_) = self.compute_trader_hash() {
+        if !has_other_trader
+            && let hash @ Some(_) = self.config.as_ref().and_then(compute_trader_hash)
+        {
             let counters = &mut store.counters;
             counters.decisions.revision +=
                 u64::from(std::mem::replace(&mut counters.trader_hash, hash) != hash);

@@ -57,6 +57,18 @@ pub fn convert_released_states<L: ClusterLink>(
     };
 
     let mut missing_ids = config.list_session_ids();
+    if let Some(state) = own_state
+        .as_ref()
+        .filter(|state| client != config.client && !state.sessions.is_empty())
+        && !state.sessions.iter().any(|session| {
+            config
+                .sessions
+                .iter()
+                .any(|config| config.id == session.id && !config.drop_copy)
+        })
+    {
+        return Err(GatewayError::OtherGatewayState(client));
+    }
     missing_ids.retain(|id| {
         store
             .find_session(*id)

@@ -463,6 +463,7 @@ impl<'a> SessionUpgrade<'a> {
         self.store.counters.has_incomplete_history = is_shared || closed_count >= CLOSED_ORDERS_MAX;
         // The released state has no times, so its ClOrdIDs count as those of today.
         self.store.counters.activity_time = self.timestamp;
+        self.store.counters.has_untagged_orders = entries.iter().any(OrderEntry::is_open);
         let mut orders = SessionOrders {
             store: self.store,
             index: &mut OrderIndex::default(),

@@ -162,7 +162,14 @@ pub fn set_drop_copy(world: &mut World, client: ClientId, is_enabled: bool) {
 
 #[test]
 fn start_that_cannot_continue_the_sessions_cancels_no_order() {
-    let changes: [fn(&mut World); 4] = [
+    let changes: [fn(&mut World); 5] = [
+        |world| {
+            world.hosts[0]
+                .config
+                .sessions
+                .iter_mut()
+                .for_each(|session| session.comp_id += "2")
+        },
         |world| {
             world.hosts[0]
                 .config
@@ -266,4 +273,81 @@ fn drop_copy_gets_news_for_a_time_in_which_its_key_had_no_copies() {
     world.expect_message_of(BETA, "35=B");
     set_drop_copy(&mut world, SUCCESSOR, false);
     world.expect_message_of(BETA, "35=B");
+}
+
+#[test]
+fn stale_directory_that_moves_after_the_current_one_becomes_the_standby() {
+    let mut world = stop_before_a_fill();
+    world.start_gateway(1).unwrap();
+    assert!(world.try_log_on(ALPHA, 1, true));
+    world.stop_gateway(1);
+    revoke_and_cancel(&mut world);
+    world.hosts[1].config.client = SUCCESSOR;
+    for host_index in [1, 0] {
+        world.start_gateway(host_index).unwrap();
+        world.run_for(TAKEOVER_DURATION);
+    }
+    assert_eq!(get_states(&world), ["standby", "active"]);
+}
+
+#[test]
+fn drop_copy_whose_keys_overlap_gets_no_news_and_keeps_its_order_ids() {
+    let mut world = World::start();
+    start_drop_copy(&mut world);
+    enter_untagged_order(&mut world, 0, 2);
+    world.expect_message_of(BETA, "150=0");
+    world.enter_other_order(Side::Buy, 1, 10);
+    world.expect_message_of(BETA, "150=F");
+    world.traders[BETA].inbox.clear();
+    world.stop_gateway(COPY_HOST);
+    set_drop_copy(&mut world, SUCCESSOR, true);
+    world.get_cluster().revoke_client(COPY_CLIENT);
+
+    world.hosts[COPY_HOST].config.client = SUCCESSOR;
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, false));
+    world.enter_other_order(Side::Buy, 1, 10);
+    world.expect_message_of(BETA, "150=F|14=2|6=10.0000");
+}
+
+#[test]
+fn drop_copy_that_has_logged_on_to_an_early_standby_gets_the_copies_before_it() {
+    let mut world = World::start();
+    set_drop_copy(&mut world, SUCCESSOR, true);
+    start_drop_copy(&mut world);
+    world.stop_gateway(COPY_HOST);
+    world.get_cluster().revoke_client(COPY_CLIENT);
+    enter_untagged_order(&mut world, 0, 1);
+    world.hosts[COPY_HOST].config.client = SUCCESSOR;
+    let config = world.hosts[COPY_HOST].config.clone();
+    *world.add_host(SUCCESSOR, "UNUSED") = config;
+    world.start_gateway(2).unwrap();
+    assert!(world.try_log_on(BETA, 2, true));
+    world.run_for(TAKEOVER_DURATION);
+
+    world.start_gateway(COPY_HOST).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    assert!(world.try_log_on(BETA, COPY_HOST, true));
+    world.expect_message_of(BETA, "150=0|11=0");
+}
+
+#[test]
+fn rebuilt_drop_copy_forgets_the_orders_from_before_a_confirmed_gap() {
+    let mut world = World::start();
+    let empty_image = world.hosts[COPY_HOST].disk.copy_image();
+    start_drop_copy(&mut world);
+    enter_untagged_order(&mut world, 0, 1);
+    set_drop_copy(&mut world, COPY_CLIENT, false);
+    world.enter_other_order(Side::Buy, 1, 10);
+    enter_untagged_order(&mut world, 0, 1);
+    set_drop_copy(&mut world, COPY_CLIENT, true);
+    world.run_for(2 * TAKEOVER_DURATION);
+    world.stop_gateway(COPY_HOST);
+    world.hosts[COPY_HOST].disk.restore_image(empty_image);
+    world.traders[BETA].inbox.clear();
+
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, true));
+    world.enter_other_order(Side::Buy, 1, 10);
+    world.expect_message_of(BETA, "150=F|37=NONE");
 }

@@ -147,9 +147,16 @@ impl ReferenceBook {
                     venue.drop_copies.insert((firm, client));
                 }
                 if was_enabled != is_enabled && context.rules_version >= RulesVersion::V4 {
+                    let others = venue
+                        .drop_copies
+                        .iter()
+                        .filter(|key| key.0 == firm && key.1 != client);
                     emit(
                         Audience::Client(client),
-                        EventKind::DropCopyStatus { is_enabled },
+                        EventKind::DropCopyStatus {
+                            is_enabled,
+                            other_copies: others.map(|key| key.1).collect(),
+                        },
                     );
                 }
             }

@@ -115,6 +115,14 @@ fn released_exports_receipts_and_state_file_verify_across_a_change_of_members() 
         assert_contains(&report, "buy 40 SAMPLE at 10.0000");
         let report = fixture.run("audit verify --receipt reconfigured.receipt --evidence evidence");
         assert_contains(&report, "sell 5 SAMPLE at 12.0000");
+        let both_receipts =
+            "audit verify --receipt receipt reconfigured.receipt --evidence evidence";
+        // In that sample the evicted member has signed the earlier receipt, which therefore needs the logs.
+        if sample_name == SUSPENDED_SAMPLE {
+            fixture.expect_failure(both_receipts, "evicted");
+        } else {
+            fixture.run(both_receipts);
+        }
         for logs in ["log", "second.log first.log"] {
             fixture.run(&format!(
             "audit verify --log {logs} --orders orders.csv --trades trades.csv --cancellations cancellations.csv \

@@ -297,15 +297,22 @@ impl Leader {
             session.declare_state_lost();
             session.counters.needs_listing = true;
             session.counters.has_missed_events |= note.has_irreplaceable_messages;
-            // The writer of the note may have begun after the copies with which a moved state continues.
-            if !(is_moved && session.counters.is_drop_copy) {
+            if is_moved {
+                session.declare_refusals_lost(now);
+            }
+            // The writer of the note may have begun after the copies with which a moved state continues, and cannot have
+            // reported an untagged order.
+            if !(is_moved
+                && (session.counters.is_drop_copy || session.counters.has_untagged_orders))
+            {
                 session.counters.reported_cursor = note.cursor;
             }
-            if let Some(client) = note
-                .predecessor
-                .filter(|_| note.has_irreplaceable_messages && !is_moved)
+            session.counters.predecessor = session.counters.predecessor.or(note.predecessor);
+            if let Some(client) = note.predecessor
+                && note.has_irreplaceable_messages
+                && !is_moved
+                && !session.counters.is_drop_copy
             {
-                session.counters.predecessor = Some(client);
                 self.stream.request_check();
                 self.request_predecessor_replay(client, id, note.cursor);
             }

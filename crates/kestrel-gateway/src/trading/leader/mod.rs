@@ -46,6 +46,7 @@ pub struct Leader {
     active_channels: BTreeSet<SessionId>,
     /// The event stream starts when these notes have been read, because they may move its start back.
     unread_note_count: usize,
+    lacks_moved_state: bool,
     predecessor_replay: Option<PredecessorReplay>,
     /// The sessions that had a lease when the term began. No session recovers until they have been listed.
     leased_ids: BTreeSet<SessionId>,
@@ -84,6 +85,7 @@ impl Leader {
             channels: BTreeMap::new(),
             active_channels: BTreeSet::new(),
             unread_note_count: 0,
+            lacks_moved_state: term.lacks_moved_state,
             predecessor_replay: None,
             leased_ids: BTreeSet::new(),
             is_listing_leases: true,
@@ -344,6 +346,7 @@ impl Leader {
             history_cursor: self.stream.get_history_cursor(),
             successor: None,
             is_released: self.release == LeaseRelease::Sent,
+            lacks_moved_state: self.lacks_moved_state,
             is_unused: (self.term == 1 || self.unread_note_count == 0)
                 && store
                     .iter_sessions()

@@ -181,6 +181,31 @@ fn transfer_that_has_moved_some_orders_continues_and_reports_their_fills() {
 }
 
 #[test]
+fn gateway_with_other_sessions_and_another_key_converts_nothing() {
+    let fixture = start_sample("shared-key");
+    let settings = format!("client = 7\n{ALPHA_DIRECTORY}");
+    write_sessions(&fixture, "gateway.toml", &settings, &["BETA"]);
+    fixture.expect_failure("gateway", "has none of the configured sessions");
+}
+
+#[test]
+fn converted_state_with_untagged_orders_takes_the_lease_back_from_its_standby() {
+    let fixture = start_sample("shared-key");
+    fixture.run("firm set-quotas 0 tag_bytes=1 --firm 0");
+    drop(start_active_gateway(&fixture, ALPHA_DIRECTORY));
+    let _standby = start_active_gateway(&fixture, "takeover_seconds = 3");
+    fixture.run("firm set-quotas 0 tag_bytes=unlimited --firm 0");
+
+    let (_gateway, port) = start_sessions(&fixture, ALPHA_DIRECTORY, &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    for expected in ["35=A", "150=F|14=1", "150=F|14=3", "35=B", "150=I|11=rest"] {
+        trader.expect_message(expected);
+    }
+    fixture.run("order buy ALPHA 4 --price 5 --client 1");
+    trader.expect_message("150=F|11=rest|14=7");
+}
+
+#[test]
 fn directories_of_state_version_3_open_whole() {
     assert_directories_open_whole("gateway-0.2.0", [21, 22, 23], [6, 3], "11=undo");
 }
