@@ -1,13 +1,44 @@
 //! Finds a client's invalid signature in the final history of the firm's own replica.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, ensure};
 use kestrel_protocol::admin::SignatureEvidence;
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::crypto::PublicKey;
+use kestrel_protocol::crypto::{Digest, PublicKey};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::firm_keys::ConfigurationTracker;
 use kestrel_protocol::ids::{ClientId, Sequence};
 use kestrel_storage::Store;
+
+/// Envelopes with invalid signatures. Any primary can order one again, so each counts at its first occurrence.
+#[derive(Default)]
+struct InvalidEnvelopes(BTreeMap<Digest, SignatureEvidence>);
+
+impl InvalidEnvelopes {
+    /// Takes the occurrences in order of sequence.
+    fn add_occurrence(&mut self, occurrence: SignatureEvidence) {
+        self.0
+            .entry(occurrence.envelope_digest)
+            .or_insert(occurrence);
+    }
+
+    /// Takes an unverified envelope that precedes all added ones.
+    fn add_earlier_occurrence(&mut self, occurrence: SignatureEvidence) {
+        if let Some(evidence) = self.0.get_mut(&occurrence.envelope_digest)
+            && evidence.signature == occurrence.signature
+        {
+            evidence.sequence = evidence.sequence.min(occurrence.sequence);
+        }
+    }
+
+    fn get_latest(&self) -> Option<SignatureEvidence> {
+        self.0
+            .values()
+            .copied()
+            .max_by_key(|evidence| evidence.sequence)
+    }
+}
 
 /// Returns the latest envelope of `client` that `key` has not signed, in the batch at `sequence` or in any batch.
 /// For a firm's own id, it reads only the configurations in which `key` was that firm's (rule M7).
@@ -41,7 +72,7 @@ pub fn find_evidence(
     };
 
     let mut tracker = ConfigurationTracker::default();
-    let mut evidence = None;
+    let mut invalid_envelopes = InvalidEnvelopes::default();
     for run in reader {
         let run = run?;
         let mut envelopes = Vec::new();
@@ -63,19 +94,60 @@ pub fn find_evidence(
                 "the commit proof at sequence {} is invalid",
                 run.get_last_sequence()
             );
-            let invalid = envelopes
+            for (sequence, envelope) in envelopes
                 .into_iter()
-                .rfind(|envelope| !are_valid(&[*envelope]));
-            evidence =
-                invalid.map(|(sequence, envelope)| SignatureEvidence::new(sequence, envelope));
+                .filter(|envelope| !are_valid(&[*envelope]))
+            {
+                invalid_envelopes.add_occurrence(SignatureEvidence::new(sequence, envelope));
+            }
         }
         if sequence.is_some_and(|sequence| run.get_last_sequence() >= sequence) {
             break;
         }
     }
 
-    evidence.with_context(|| {
+    if let Some(sequence) = sequence {
+        // A gap in the earlier history does not make the named envelope valid.
+        let runs = store
+            .read_final_runs()
+            .into_iter()
+            .flatten()
+            .map_while(Result::ok);
+        let batches = runs.flat_map(|run| run.batches);
+        for batch in batches.take_while(|batch| batch.get_sequence() < sequence) {
+            for envelope in &batch.envelopes {
+                invalid_envelopes
+                    .add_earlier_occurrence(SignatureEvidence::new(batch.get_sequence(), envelope));
+            }
+        }
+    }
+
+    invalid_envelopes.get_latest().with_context(|| {
         let scope = sequence.map_or(String::new(), |sequence| format!(" at sequence {sequence}"));
         format!("this firm's replica holds no final envelope of client {client} with an invalid signature{scope}")
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_protocol::crypto::Signature;
+
+    use super::*;
+
+    #[test]
+    fn replayed_envelope_counts_at_its_first_occurrence() {
+        let create_occurrence = |sequence, digest_byte| SignatureEvidence {
+            sequence: Sequence(sequence),
+            envelope_digest: Digest([digest_byte; 32]),
+            signature: Signature([7; 64]),
+        };
+        let mut envelopes = InvalidEnvelopes::default();
+        for (sequence, digest_byte) in [(10, 1), (20, 2), (30, 1)] {
+            envelopes.add_occurrence(create_occurrence(sequence, digest_byte));
+        }
+        assert_eq!(envelopes.get_latest(), Some(create_occurrence(20, 2)));
+
+        envelopes.add_earlier_occurrence(create_occurrence(5, 2));
+        assert_eq!(envelopes.get_latest(), Some(create_occurrence(10, 1)));
+    }
 }
