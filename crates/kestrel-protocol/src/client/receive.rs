@@ -211,7 +211,8 @@ impl Client {
         );
     }
 
-    /// A refusal leaves `probe_deadline` as it is, so that a primary cannot hide censorship behind refusals.
+    /// A refusal leaves `probe_deadline` as it is, and the backups watch the resent requests, so that a primary cannot
+    /// hide censorship behind refusals.
     fn handle_retry_later(
         &mut self,
         now: Duration,
@@ -225,7 +226,7 @@ impl Client {
         {
             self.overload = Some(cause);
             self.pause_transmission(now);
-            self.presume_lost(index, false);
+            self.presume_lost(index, true);
         }
     }
 

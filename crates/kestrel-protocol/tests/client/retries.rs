@@ -197,6 +197,21 @@ fn endless_retry_later_from_the_primary_is_backed_off_and_leads_to_a_probe() {
 }
 
 #[test]
+fn requests_that_the_primary_has_refused_are_resent_to_the_backups_too() {
+    let mut harness = Harness::start();
+    let envelope_digest = harness.send_requests(1)[0].get_digest();
+    harness.send(
+        1,
+        ToClient::RetryLater {
+            envelope_digest,
+            cause: Overload::QueueFull,
+        },
+    );
+    harness.advance(5 * MILLISECOND);
+    assert_eq!(list_recipients(&harness), [ReplicaSet::from_count(7)]);
+}
+
+#[test]
 fn retry_later_from_a_backup_is_ignored() {
     let mut harness = Harness::start();
     let envelope_digest = harness.send_requests(1)[0].get_digest();
