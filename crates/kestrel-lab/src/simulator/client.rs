@@ -150,9 +150,11 @@ impl ClientEffects<'_> {
             "{request:?} completed without a final outcome: {completion:?}"
         );
         if let Some(receipt) = &completion.receipt {
-            let is_valid = receipt
-                .verify(cluster)
-                .is_ok_and(|verified| verified.outcome == completion.outcome);
+            // A signer can be evicted before the client has heard of it. The history check then confirms the outcome.
+            let is_valid = receipt.proof.has_correct_signer(cluster)
+                && receipt
+                    .verify_links(cluster)
+                    .is_ok_and(|verified| verified.outcome == completion.outcome);
             require!(
                 is_valid,
                 CorrectResults,
