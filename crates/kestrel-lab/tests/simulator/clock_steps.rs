@@ -215,3 +215,26 @@ fn delayed_group_of_wrong_clocks_does_not_move_batch_time() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: three wrong clocks have moved batch time")]
+fn known_issue_three_clocks_that_are_seconds_ahead_move_batch_time() {
+    let mut world = start_with_day_order(0);
+    let nodes = list_nodes(&world, &[0, 1, 2]);
+    let ignored_sources = [3, 4].map(|distance| Endpoint::Node(get_backup(&world, distance)));
+    drop_packets(&mut world, move |packet| {
+        packet.payload.get_kind() == MessageKind::ViewChange
+            && ignored_sources.contains(&packet.source)
+    });
+    step_clocks(&mut world, &nodes, 7 * SECOND_US / 2, 100);
+    assert!(is_order_resting(&mut world));
+
+    let limit_us = world.get_wall_time().0 + world.get_cluster().get_limits().clock_skew_max_us;
+    assert!(
+        world
+            .replay_history()
+            .iter()
+            .all(|request| request.timestamp.0 <= limit_us),
+        "known issue: three wrong clocks have moved batch time"
+    );
+}

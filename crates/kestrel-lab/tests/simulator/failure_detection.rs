@@ -287,3 +287,32 @@ fn known_issue_primary_orders_a_later_request_first() {
         Ok(())
     });
 }
+
+#[test]
+fn suspicions_of_single_backups_at_different_times_do_not_add_up() {
+    run_scenario(|world| {
+        let (primary, view) = (Endpoint::Node(world.get_primary()), world.get_view());
+        for distance in 1..=world.get_cluster().get_fault_limit() + 1 {
+            let backup = Endpoint::Node(get_backup(world, distance));
+            world.get_link_faults(primary, backup).is_blocked = true;
+            world.run_for(to_duration(150))?;
+            world.heal_network();
+            world.run_for(to_duration(2000))?;
+        }
+        assert_eq!(world.get_view(), view);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stall of 45 ms has replaced a correct primary")]
+fn known_issue_first_short_stall_replaces_a_correct_primary() {
+    let mut configuration = Configuration::new(7);
+    use_production_limits(&mut configuration, 16);
+    let mut world = World::start(configuration).unwrap();
+    let is_replaced = run_primary_pauses(&mut world, &[45]).unwrap()[0];
+    assert!(
+        !is_replaced,
+        "known issue: a stall of 45 ms has replaced a correct primary"
+    );
+}

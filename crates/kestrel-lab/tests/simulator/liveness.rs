@@ -171,7 +171,15 @@ fn liars_that_keep_asking_to_rejoin_lead_less_than_half_of_the_time() {
                 }
                 heartbeat.rejoin_view = Some(requests[index].0.next());
             }
-            Verdict::Deliver
+            // They never resign.
+            match packet.payload {
+                Payload::Peer(PeerMessage::Timeout { .. })
+                    if endpoints.contains(&packet.source) =>
+                {
+                    Verdict::Drop
+                }
+                _ => Verdict::Deliver,
+            }
         });
         // This exhausts the bursts.
         world.run_for(to_duration(100_000))?;

@@ -348,3 +348,26 @@ fn change_of_a_member_waits_until_a_quorum_of_the_others_votes() -> CheckResult 
     wait_for_member(world, 1)?;
     world.heal_and_check()
 }
+
+#[test]
+#[should_panic(expected = "known issue: the change of a member has stalled the cluster")]
+fn known_issue_change_of_a_member_beside_fenced_replicas_stalls_the_cluster() {
+    let mut configuration = Configuration::new(7);
+    configuration.replacements = vec![ReplicaId(6)];
+    let world = &mut World::start(configuration).unwrap();
+    approve_without_handover(world).unwrap();
+    for node in [4, 5] {
+        world.wipe_disk(node).unwrap();
+        world.start_node(node).unwrap();
+    }
+    complete_requests(world, 1).unwrap();
+
+    world.heal_network();
+    world.run_for(to_duration(1000)).unwrap();
+    let request = world.submit_request(0);
+    world.run_for(to_duration(5000)).unwrap();
+    assert!(
+        world.get_completion(request).is_some(),
+        "known issue: the change of a member has stalled the cluster"
+    );
+}

@@ -360,3 +360,29 @@ fn replica_that_is_congested_after_a_state_transfer_needs_no_second_one() {
         },
     );
 }
+
+/// On a slow link, everything that a peer sends waits behind its chunk.
+#[test]
+fn chunk_that_is_on_its_way_is_not_requested_again() {
+    run_scenario(|world| {
+        let node = create_lagging_node(world)?;
+        let mut busy_sources = Vec::new();
+        world.set_interceptor(move |packet| {
+            if matches!(packet.payload, Payload::Peer(PeerMessage::Chunk { .. })) {
+                busy_sources.push(packet.source);
+            }
+            if packet.target == Endpoint::Node(node) && busy_sources.contains(&packet.source) {
+                Verdict::Hold
+            } else {
+                Verdict::Deliver
+            }
+        });
+        world.start_node(node)?;
+        world.run_for(to_duration(3000))?;
+        let packets = world.get_held_packets().iter();
+        let chunks = packets
+            .filter(|packet| matches!(packet.payload, Payload::Peer(PeerMessage::Chunk { .. })));
+        assert_eq!(chunks.count(), world.get_node_count() - 1);
+        Ok(())
+    });
+}

@@ -94,17 +94,24 @@ impl Download {
         let timeout_max = chunk_timeout * (1 << DOUBLING_COUNT_MAX);
         self.sources
             .retain(|id, _| peers.get_peer(*id).is_connected);
-        for (id, _) in peers.iter_others().filter(|(_, peer)| peer.is_connected) {
+        for (id, peer) in peers.iter_others().filter(|(_, peer)| peer.is_connected) {
             let mut source = self.sources.get(&id).copied().unwrap_or_default();
             if now >= source.ready_at
                 && let Some(index) = self.choose_index()
             {
-                if source.requested_index.replace(index).is_some() {
+                let has_expired = source.requested_index.is_some();
+                if has_expired {
                     source.timeout *= 2;
                     source.has_failed |= source.timeout > timeout_max;
                 }
                 source.timeout = source.timeout.clamp(chunk_timeout, timeout_max);
                 source.ready_at = now + source.timeout;
+                // A chunk that is still on its way holds back its sender's heartbeats.
+                if has_expired && !peer.is_reachable(now, chunk_timeout / 2) {
+                    self.sources.insert(id, source);
+                    continue;
+                }
+                source.requested_index = Some(index);
                 self.sources.insert(id, source);
                 outbox.send(
                     Target::One(id),

@@ -52,6 +52,12 @@ impl Node {
         self.outbox
             .submit_mempool_task(Task::SetForwardDelay(self.get_forward_delay()));
 
+        let is_primary_available = self
+            .detector
+            .is_available(self.consensus.get_primary(), self.observe());
+        let lifetime = 2 * self.detector.get_censorship_timeout(&self.peers);
+        self.consensus
+            .expire_timeouts(lifetime, is_primary_available, now);
         if now >= self.schedule.retransmit_at {
             self.retransmit_messages();
         }

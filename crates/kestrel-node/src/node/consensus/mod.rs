@@ -104,6 +104,7 @@ struct ViewState {
     /// The sequence of the certificate with which this process became active in the view.
     activation_sequence: Sequence,
     suspicion: Option<Suspicion>,
+    suspected_at: Duration,
     proposals: BTreeMap<Sequence, proposal::ReceivedProposal>,
     votes: Collector<Vote>,
     local_commits: Collector<LocalCommit>,
@@ -119,7 +120,8 @@ struct ViewState {
     unsigned_notice: Option<(HistoryPoint, WritePosition, Target)>,
     /// Certified histories whose local commit waits for their results, each with the write of its certificate.
     unsigned_commits: VecDeque<(HistoryPoint, WritePosition)>,
-    timeouts: BTreeMap<ReplicaId, Signed<Timeout>>,
+    /// Each with the time at which its sender last repeated it.
+    timeouts: BTreeMap<ReplicaId, (Signed<Timeout>, Duration)>,
     /// At the primary: the verified reports, and the message that it built from them.
     reports: BTreeMap<ReplicaId, Signed<ViewChange>>,
     new_view: Option<Arc<NewView>>,

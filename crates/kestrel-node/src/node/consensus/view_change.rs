@@ -1,6 +1,7 @@
 //! The view change (rules V1 to V4). `certify` holds its last step, the switch to the start history.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::selection::{select_certificate, select_start_base};
 use super::{Consensus, EndedView, Notice, ViewState};
@@ -22,6 +23,7 @@ impl Consensus {
     pub fn suspect_view(&mut self, reason: Suspicion, outbox: &mut Outbox) {
         if self.current.suspicion.is_none() && self.is_voting() {
             self.current.suspicion = Some(reason);
+            self.current.suspected_at = outbox.now.monotonic;
             outbox.report_event(Event::Suspected {
                 view: self.get_view(),
                 reason,
@@ -51,11 +53,14 @@ impl Consensus {
     ) -> Result<(), Rejection> {
         self.check_view(timeout.body.0)?;
         let cluster = Arc::clone(&self.identity.cluster);
-        if !self.current.timeouts.contains_key(&timeout.signer) {
+        let now = outbox.now.monotonic;
+        if let Some((_, received_at)) = self.current.timeouts.get_mut(&timeout.signer) {
+            *received_at = now;
+        } else {
             if timeout.signer != self.identity.id && !timeout.is_valid(&cluster) {
                 return Err(Rejection::InvalidSignature);
             }
-            self.current.timeouts.insert(timeout.signer, timeout);
+            self.current.timeouts.insert(timeout.signer, (timeout, now));
         }
 
         if timeout.signer == self.get_primary() {
@@ -67,7 +72,7 @@ impl Consensus {
         if self.current.timeouts.len() == cluster.get_quorum_size() {
             let timeouts = self.current.timeouts.values();
             let signatures = timeouts
-                .map(|timeout| (timeout.signer, timeout.signature))
+                .map(|(timeout, _)| (timeout.signer, timeout.signature))
                 .collect();
             self.enter_view(
                 TimeoutCertificate {
@@ -78,6 +83,32 @@ impl Consensus {
             );
         }
         Ok(())
+    }
+
+    /// Rule V1: while at most `f` backups have timed the view out, their timeouts last only for `lifetime` after they
+    /// stop repeating them. A backup stops after `lifetime` if a disturbance of the network can explain its suspicion.
+    /// Unrelated disturbances would otherwise add up over a term.
+    pub fn expire_timeouts(
+        &mut self,
+        lifetime: Duration,
+        is_primary_available: bool,
+        now: Duration,
+    ) {
+        let primary = self.get_primary();
+        let current = &mut self.current;
+        if current.timeouts.len() > self.identity.cluster.get_fault_limit()
+            || current.timeouts.contains_key(&primary)
+        {
+            return;
+        }
+        current
+            .timeouts
+            .retain(|_, (_, received_at)| now < *received_at + lifetime);
+        if is_primary_available && !current.is_halted && now >= current.suspected_at + lifetime {
+            current
+                .suspicion
+                .take_if(|reason| matches!(reason, Suspicion::Unreachable | Suspicion::Delay));
+        }
     }
 
     pub fn handle_timeout_certificate(
