@@ -23,6 +23,8 @@ use crate::store::{ARCHIVE_DIRECTORY, Store};
 
 /// A silent peer may hold what the others have pruned. Their base is adopted after this many passes without it.
 const INCOMPLETE_PASS_COUNT_MAX: u32 = 3;
+/// With the default timeout, it lets one answer arrive at about 1 Mbit/s.
+const TIMEOUT_FACTOR_MAX: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BackfillSubject {
@@ -84,8 +86,10 @@ pub(crate) struct Backfill {
     failed_peers: Vec<ReplicaId>,
     /// The lowest later batch of the current gap that one of `failed_peers` has shown.
     resume_sequence: Option<Sequence>,
-    /// Whether one of `failed_peers` has not answered.
-    has_silent_peer: bool,
+    /// How many of `failed_peers` have not answered.
+    silent_peer_count: usize,
+    /// Multiplies `backfill_timeout`. It doubles whenever a gap is given up with over `f` silent peers.
+    timeout_factor: u32,
     pass: Pass,
     /// The consecutive passes that were incomplete.
     incomplete_pass_count: u32,
@@ -106,7 +110,8 @@ impl Backfill {
             demoted_until: vec![Duration::ZERO; store.cluster.get_replica_count()],
             failed_peers: Vec::new(),
             resume_sequence: None,
-            has_silent_peer: false,
+            silent_peer_count: 0,
+            timeout_factor: 1,
             pass: Pass::default(),
             incomplete_pass_count: 0,
             unfillable_gaps: Vec::new(),
@@ -144,7 +149,7 @@ impl Backfill {
             if self.pass.transfer.take().is_some() {
                 self.pass.is_incomplete = true;
             } else {
-                self.has_silent_peer = true;
+                self.silent_peer_count += 1;
                 self.record_failure(now, request.peer);
             }
         }
@@ -154,7 +159,7 @@ impl Backfill {
             request => request,
         };
         if self.unanswered.is_some() {
-            self.deadline = now + self.store.options.backfill_timeout;
+            self.deadline = now + self.timeout_factor * self.store.options.backfill_timeout;
             return Ok(self.unanswered);
         }
 
@@ -164,6 +169,7 @@ impl Backfill {
             self.incomplete_pass_count = self.incomplete_pass_count.saturating_add(1);
         } else {
             self.incomplete_pass_count = 0;
+            self.timeout_factor = 1;
             self.unfillable_gaps = pass.remaining_gaps.unwrap_or_default();
         }
         Ok(None)
@@ -219,7 +225,10 @@ impl Backfill {
                 self.pass.cursor = self.pass.cursor.min(Sequence(gap.last.0 + 1 - tail_count));
                 self.pass.restart_sequence.get_or_insert(gap.first);
             }
-            self.pass.is_incomplete |= self.has_silent_peer;
+            self.pass.is_incomplete |= self.silent_peer_count > 0;
+            if self.silent_peer_count > self.store.cluster.get_fault_limit() {
+                self.timeout_factor = TIMEOUT_FACTOR_MAX.min(2 * self.timeout_factor);
+            }
             self.clear_failures();
         }
 
@@ -311,7 +320,7 @@ impl Backfill {
     fn clear_failures(&mut self) {
         self.failed_peers.clear();
         self.resume_sequence = None;
-        self.has_silent_peer = false;
+        self.silent_peer_count = 0;
     }
 
     /// Keeps what is valid of `answer` for the next [`Self::poll`].

@@ -1,5 +1,6 @@
 //! Filling the archive from peers that have pruned theirs, or that hold another history.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
@@ -8,8 +9,8 @@ use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_storage::Disk;
 
 use crate::fixture::{
-    Node, Promises, check_final_runs, create_filled_disk, create_forked_run, create_store,
-    get_point, list_paths,
+    Node, Promises, check_final_runs, create_filled_disk, create_forked_run, create_options,
+    create_store, get_point, list_paths,
 };
 use crate::peers::{
     LAST_SEQUENCE, answer_correctly, create_rebuilt_node, create_source, deliver_message,
@@ -112,4 +113,31 @@ fn lost_first_file_does_not_hide_the_batches_up_to_the_base_of_the_peers() {
     let mut node = Node::open(create_store(&disk, 2)).unwrap();
     fetch_from_source(&mut node, &mut create_pruned_source().0);
     assert_eq!(node.store.find_base_sequence().unwrap(), None);
+}
+
+#[test]
+fn backfill_ends_although_every_answer_outlasts_the_first_timeout() {
+    let (_, mut source) = create_source();
+    let mut node = create_rebuilt_node(&SimulatedDisk::new(1), &mut source);
+    let delay = 3 * create_options(0).backfill_timeout;
+    let mut delayed_answers = VecDeque::new();
+    while node.opened.background.get_status().missing_batch_count > 0 {
+        assert!(
+            node.now < Duration::from_secs(30),
+            "the backfill does not end"
+        );
+        node.poll().unwrap();
+        if let Some((peer, request)) = node.sent.pop() {
+            delayed_answers.push_back((
+                node.now + delay,
+                peer,
+                request_answer(&mut source, request),
+            ));
+        }
+        if let Some((_, peer, answer)) =
+            delayed_answers.pop_front_if(|(time, ..)| *time <= node.now)
+        {
+            deliver_message(&mut node, peer, answer);
+        }
+    }
 }
