@@ -3,6 +3,7 @@
 use kestrel_book::Date;
 use kestrel_client::{ClientId, Cursor};
 use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::stream::HistoryId;
 use serde::{Deserialize, Serialize};
 
 use crate::schedule::SequenceDay;
@@ -150,6 +151,8 @@ pub struct Counters {
     pub mass_cancel_end_position: Position,
     /// A hash of the `comp_id` of the trader that owns the session's orders and reports.
     pub trader_hash: Option<u64>,
+    /// The cluster's history at the session's latest recovery, unless that was the initial one.
+    pub history_id: Option<HistoryId>,
     /// The `activity_time` of a state from before format version 5, until its pending orders have their expiries.
     pub undated_request_time: Option<Timestamp>,
     /// The key from which the session has last moved.

@@ -9,6 +9,7 @@ use kestrel_book::{ClientTag, Date, ExtendedOperation};
 use kestrel_client::{ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Position, Timestamp};
+use kestrel_protocol::stream::HistoryId;
 use serde::{Deserialize, Serialize};
 
 use super::control::{ControlSession, RecoveryContext};
@@ -53,6 +54,7 @@ pub struct SessionNote {
     /// The next higher session of the key that may hold a name. The lease's note has the first.
     pub next_session: Option<SessionId>,
     pub is_drop_copy: bool,
+    history_id: Option<HistoryId>,
 }
 
 impl SessionNote {
@@ -94,6 +96,7 @@ impl SessionNote {
             mass_cancel_end_position: counters.mass_cancel_end_position,
             trader_hash: counters.trader_hash,
             next_session,
+            history_id: counters.history_id,
             is_drop_copy: counters.is_drop_copy,
             has_irreplaceable_messages: counters.has_missed_events
                 || counters.has_untagged_orders
@@ -144,6 +147,7 @@ impl SessionStore {
         counters.end_position = counters.end_position.max(note.end_position);
         counters.venue_opening = counters.venue_opening.max(note.venue_opening);
         counters.has_logged_on_elsewhere |= !note.is_unused;
+        counters.history_id = counters.history_id.max(note.history_id);
         counters.first_cursor = note.first_cursor;
         counters.mass_cancel_end_position = counters
             .mass_cancel_end_position
@@ -227,6 +231,7 @@ impl NoteWriter {
             note.decisions.revision == revision
                 && note.reserved_outgoing == counters.reserved_outgoing
                 && note.venue_opening == counters.venue_opening
+                && note.history_id == counters.history_id
                 && note.next_session == self.next_session
         });
         let is_cursor_due = self.first_unconfirmed_index != counters.first_unconfirmed_index

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use kestrel_book::{ClientOrderId, ListedOrder, Operation, TaggedOrder};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::stream::HistoryId;
 
 use super::orders::{NameHash, PendingRequest, Retirement, SessionOrders};
 
@@ -103,6 +104,20 @@ impl SessionStore {
         counters.has_lost_history = counters.has_missed_events;
         counters.applied_cursor = Cursor::default();
         counters.reported_cursor = Cursor::default();
+    }
+
+    /// Handles a marker of the history `id`. If a salvage has begun that history, a session that is rebuilt from the
+    /// cluster cannot know whether its previous gateway has reported a lost event.
+    pub(crate) fn record_history(&mut self, id: HistoryId) {
+        let counters = &mut self.counters;
+        if counters.history_id.unwrap_or(HistoryId::INITIAL) == id {
+            return;
+        }
+        counters.history_id = Some(id);
+        if counters.needs_listing && (counters.has_logged_on || counters.needs_reset) {
+            counters.has_lost_history = true;
+            self.declare_events_missed();
+        }
     }
 
     /// Records that events of the session have been skipped.

@@ -18,6 +18,7 @@ use kestrel_protocol::request::SessionError;
 use kestrel_protocol::state_machine::{
     Audience, Authority, BatchContext, Context, EventSink, Mode, StateMachine,
 };
+use kestrel_protocol::stream::HistoryId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -113,6 +114,7 @@ pub struct Cluster {
     pub delayed_session: Option<SessionId>,
     book: Book,
     history: Vec<Step>,
+    history_id: HistoryId,
     /// The sessions whose next request fails with `HistoryLost`.
     rolled_back_sessions: BTreeSet<(ClientId, SessionId)>,
     events: Events,
@@ -150,6 +152,7 @@ impl Cluster {
             refused_sessions: BTreeSet::new(),
             refusal_limit: ReachedLimit::ResultCount(1),
             history: Vec::new(),
+            history_id: HistoryId::INITIAL,
             rolled_back_sessions: BTreeSet::new(),
             refusal_counts: BTreeMap::new(),
             rejects_notes: false,
@@ -246,6 +249,7 @@ impl Cluster {
 
     /// Keeps only the first `history_length` operations, as `kestrel data recover` can.
     pub fn truncate_history(&mut self, history_length: usize) {
+        self.history_id.0 = self.history_id.0.saturating_add(1);
         self.book = create_book();
         self.events.private_events.clear();
         self.executions.clear();
@@ -456,7 +460,7 @@ impl Link {
             }
             *index += 1;
         }
-        let cursor = create_cursor(*index);
+        let cursor = create_cursor(*index).with_history(Some(cluster.history_id));
         let events = events.into_iter().collect();
         Some(LinkEvent::Events { events, cursor })
     }

@@ -171,18 +171,27 @@ fn removed_drop_copy_gets_its_copies_from_a_standby_that_has_refused_its_logon()
 
 #[test]
 fn id_that_is_reused_while_the_drop_copy_is_off_does_not_get_the_earlier_order_id() {
-    let mut world = World::start();
-    start_drop_copy(&mut world);
-    enter_untagged_order(&mut world, 1, 1);
-    let entry = world.expect_message_of(BETA, "150=0");
-    set_drop_copy(&mut world, COPY_CLIENT, false);
-    world.enter_other_order(Side::Buy, 1, 10);
-    enter_untagged_order(&mut world, 1, 1);
-    set_drop_copy(&mut world, COPY_CLIENT, true);
-    world.enter_other_order(Side::Buy, 1, 10);
-    (0..2).for_each(|_| _ = world.expect_message_of(BETA, "35=B"));
-    let fill = world.expect_message_of(BETA, "150=F|198=2-7-1");
-    assert_ne!(fill.get_value(37), entry.get_value(37));
+    for loses_directory in [false, true] {
+        let mut world = World::start();
+        start_drop_copy(&mut world);
+        enter_untagged_order(&mut world, 1, 1);
+        let entry = world.expect_message_of(BETA, "150=0");
+        set_drop_copy(&mut world, COPY_CLIENT, false);
+        world.enter_other_order(Side::Buy, 1, 10);
+        enter_untagged_order(&mut world, 1, 1);
+        set_drop_copy(&mut world, COPY_CLIENT, true);
+        (0..2).for_each(|_| _ = world.expect_message_of(BETA, "35=B"));
+        if loses_directory {
+            world.run_for(CONFIRMATION_DURATION);
+            world.kill_gateway(COPY_HOST);
+            world.hosts[COPY_HOST].disk.wipe();
+            world.start_gateway(COPY_HOST).unwrap();
+            assert!(world.try_log_on(BETA, COPY_HOST, true));
+        }
+        world.enter_other_order(Side::Buy, 1, 10);
+        let fill = world.expect_message_of(BETA, "150=F|198=2-7-1");
+        assert_ne!(fill.get_value(37), entry.get_value(37));
+    }
 }
 
 #[test]

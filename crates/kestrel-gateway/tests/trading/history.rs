@@ -5,7 +5,9 @@ use std::time::Duration;
 use kestrel_book::Side;
 
 use crate::cluster::Pace;
-use crate::recovery::{BUY, restart_gateway, start_with_orders};
+use crate::recovery::{
+    BUY, CONFIRMATION_DURATION, lose_directory, restart_gateway, start_with_orders,
+};
 use crate::world::{ALPHA, World};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -123,5 +125,25 @@ fn loss_without_an_event_of_the_key_is_not_announced_and_skips_no_later_fill() {
     world.enter_other_order(Side::Sell, 1, 10);
     world.run_for(Duration::from_secs(3));
     world.expect_message("150=F|11=rest|14=5");
+    world.expect_silence();
+}
+
+#[test]
+fn standby_that_starts_first_announces_the_loss_once() {
+    let mut world = start_with_orders();
+    let history_length = world.get_cluster().get_history_length();
+    world.enter_other_order(Side::Sell, 6, 10);
+    world.expect_message("150=F|11=rest|39=2");
+    world.stop_gateway(0);
+    recover_cluster(&mut world, history_length, 0);
+
+    lose_directory(&mut world);
+    world.log_on(ALPHA, true);
+    expect_loss_notice(&mut world);
+    world.expect_message("150=I|11=rest|151=6");
+    world.run_for(CONFIRMATION_DURATION);
+
+    lose_directory(&mut world);
+    world.log_on(ALPHA, true);
     world.expect_silence();
 }

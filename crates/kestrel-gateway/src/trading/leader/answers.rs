@@ -470,12 +470,16 @@ impl Leader {
         link: &impl ClusterLink,
     ) -> Result<(), HistoryLost> {
         let (id, venue_day) = (get_marker_session(value), self.venue_day);
+        let history_id = self.stream.get_cursor().and_then(|cursor| cursor.history.0);
         let channel = self.change_channel(id);
         if let Some(channel) = channel.filter(|channel| channel.awaits_marker(value)) {
             let session = store.change_session(id);
             // The marker follows the events of all results.
             if session.count_rows(Table::EarlyUpdates) > 0 {
                 return Err(HistoryLost);
+            }
+            if let Some(history_id) = history_id {
+                session.record_history(history_id);
             }
             venue_day.limit_undated_requests(session, link.get_wall_time());
             channel.finish_recovery(session, position, link.get_wall_time());
