@@ -478,7 +478,9 @@ impl<'a> CancelRejection<'a> {
     pub fn format_fields(self, time: Timestamp) -> Fields {
         let target = self.target.as_ref();
         let target_tag = target.map(|entry| FixTag::from_tag(&entry.order.annotation.tag));
-        let order_id = target.filter(|_| !self.is_target_pending);
+        let order_id = target.filter(|entry| {
+            !self.is_target_pending && entry.order.annotation.order_id != ABSENT_ORDER_ID
+        });
         let status_code = match target {
             _ if self.is_target_pending => code::PENDING_NEW,
             Some(entry) => entry.status.get_code(&entry.order),

@@ -151,6 +151,8 @@ pub struct Counters {
     pub mass_cancel_end_position: Position,
     /// A hash of the `comp_id` of the trader that owns the session's orders and reports.
     pub trader_hash: Option<u64>,
+    /// The orders before it were those of another trader.
+    pub trader_start_position: Position,
     /// The cluster's history at the session's latest recovery, unless that was the initial one.
     pub history_id: Option<HistoryId>,
     /// The `activity_time` of a state from before format version 5, until its pending orders have their expiries.

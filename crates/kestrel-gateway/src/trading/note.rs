@@ -51,6 +51,7 @@ pub struct SessionNote {
     /// No trader has logged on.
     pub is_unused: bool,
     trader_hash: Option<u64>,
+    trader_start_position: Position,
     /// The next higher session of the key that may hold a name. The lease's note has the first.
     pub next_session: Option<SessionId>,
     pub is_drop_copy: bool,
@@ -95,6 +96,7 @@ impl SessionNote {
             first_cursor: counters.first_cursor,
             mass_cancel_end_position: counters.mass_cancel_end_position,
             trader_hash: counters.trader_hash,
+            trader_start_position: counters.trader_start_position,
             next_session,
             history_id: counters.history_id,
             is_drop_copy: counters.is_drop_copy,
@@ -163,6 +165,7 @@ impl SessionStore {
             self.counters.decisions = note.decisions;
             self.counters.day_start_position = note.day_start_position;
             self.counters.trader_hash = note.trader_hash;
+            self.counters.trader_start_position = note.trader_start_position;
             // An older copy must find out by itself that another holder has had the name since.
             if self.counters.is_tracked {
                 self.counters.decisions.claim_position = known.claim_position;
@@ -304,5 +307,52 @@ impl NoteWriter {
             reset_count: note.decisions.reset_count,
             last_number: note.reserved_outgoing,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SessionConfig;
+    use crate::schedule::find_session_hours;
+
+    #[test]
+    fn note_fits_a_tag_after_ten_years_at_a_million_requests_a_second() {
+        let count = 10 * 366 * 86_400 * 1_000_000;
+        let (position, time) = (Position(count), Timestamp(1 << 52));
+        let mut cursor = Cursor::from_sequence(kestrel_protocol::ids::Sequence(count));
+        cursor.index = u32::MAX;
+        let config = SessionConfig::create_unauthenticated("A", SessionId(u32::MAX));
+        let note = SessionNote {
+            cursor,
+            reserved_outgoing: u64::MAX,
+            decisions: Decisions {
+                revision: u32::MAX.into(),
+                reset_count: 1_000_000,
+                sequence_day: Some(
+                    find_session_hours(&config, Some(Date::MAX), time)
+                        .unwrap()
+                        .day,
+                ),
+                day_reset_time: time,
+                refusal_time: time,
+                claim_position: Some(position),
+            },
+            control_epoch: Some(Epoch(u32::MAX)),
+            missed_report_time: Some(time),
+            key_change_time: Some(time),
+            end_position: position,
+            day_start_position: Some(position),
+            venue_opening: Some((Date::MAX, time)),
+            first_cursor: Some(cursor),
+            mass_cancel_end_position: position,
+            predecessor: Some(ClientId(u32::MAX)),
+            trader_hash: Some(u64::MAX),
+            trader_start_position: position,
+            next_session: Some(config.id),
+            history_id: Some(HistoryId(std::num::NonZeroU32::MAX)),
+            ..SessionNote::default()
+        };
+        assert!(SessionNote::from_tag(&note.to_tag()) == Some(note));
     }
 }

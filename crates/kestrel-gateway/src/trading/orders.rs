@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::mass_cancel::is_own_mass_cancel;
 use crate::HistoryLimits;
 use crate::reports::fix_tag::FixTag;
+use crate::reports::format::ABSENT_ORDER_ID;
 use crate::reports::order_entry::OrderEntry;
 use crate::reports::update_key::get_subject_id;
 use crate::store::{Row, SessionStore, Table, UseTime};
@@ -287,6 +288,9 @@ impl SessionOrders<'_> {
 
     pub fn find_order_by_order_id(&self, order_id: u64) -> Option<OrderEntry> {
         self.find_order(*self.index.order_ids.get(&order_id)?)
+            .filter(|entry| {
+                entry.is_open() || order_id >= self.store.counters.trader_start_position.0
+            })
     }
 
     pub fn find_request_key(&self, hash: NameHash) -> Option<u64> {
@@ -405,9 +409,11 @@ impl SessionOrders<'_> {
             entry.remove();
         }
 
-        if name.retirement == Retirement::Closed
+        if matches!(name.retirement, Retirement::Closed | Retirement::Refused)
             && let Some(id) = name.order_id
             && let Some(entry) = self.find_order(id).filter(|entry| !entry.is_open())
+            && (name.retirement == Retirement::Closed
+                || entry.order.annotation.order_id == ABSENT_ORDER_ID)
         {
             self.index.remove_order_id(&entry);
             self.store.remove_row(Table::Orders, id.0);

@@ -128,15 +128,19 @@ impl Channel {
     }
 
     /// Gives the session to the configured trader, unless another one has an order or an unconfirmed report in it.
-    pub fn assign_trader(&mut self, store: &mut SessionStore) {
+    pub fn assign_trader(&mut self, store: &mut SessionStore, now: Timestamp) {
         let has_other_trader = self.is_owned_by_other_trader(store)
             && (!self.is_verified
                 || self.index.has_open_orders()
                 || store.count_rows(Table::Requests) > 0
+                || store.counters.has_irreplaceable_messages()
                 || store.find_unconfirmed_cursor().is_some());
         if !has_other_trader
             && let hash @ Some(_) = self.config.as_ref().and_then(compute_trader_hash)
         {
+            if self.is_owned_by_other_trader(store) {
+                store.hide_previous_trader(now);
+            }
             let counters = &mut store.counters;
             counters.decisions.revision +=
                 u64::from(std::mem::replace(&mut counters.trader_hash, hash) != hash);
@@ -150,6 +154,18 @@ impl Channel {
 }
 
 impl SessionStore {
+    /// Ends the sequences and the ClOrdIDs of the previous trader. It may be the same one under a new `comp_id`, so none
+    /// of its orders is called unknown on this day.
+    fn hide_previous_trader(&mut self, now: Timestamp) {
+        self.counters.first_unconfirmed_index = self.counters.next_message_index;
+        self.reset_sequences();
+        let counters = &mut self.counters;
+        counters.needs_reset = counters.has_logged_on || counters.has_logged_on_elsewhere;
+        counters.trader_start_position = counters.end_position;
+        counters.day_start_position = Some(counters.end_position);
+        counters.missed_report_time = Some(now);
+    }
+
     /// Returns whether the name has had a holder whose orders the state does not know.
     fn apply_claim(&mut self, claim: &NameClaim, now: Timestamp) -> bool {
         let decisions = &mut self.counters.decisions;

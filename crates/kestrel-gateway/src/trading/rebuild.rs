@@ -80,6 +80,7 @@ impl SessionStore {
         let counters = &mut self.counters;
         let end_position = position.next();
         counters.end_position = end_position;
+        counters.trader_start_position = counters.trader_start_position.min(end_position);
         counters.day_start_position = counters.day_start_position.min(Some(end_position));
         counters.recorded_position = counters.recorded_position.min(Some(end_position));
         counters.mass_cancel_end_position = counters.mass_cancel_end_position.min(end_position);

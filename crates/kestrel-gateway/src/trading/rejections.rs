@@ -12,7 +12,7 @@ use crate::reports::format::{
     ABSENT_ORDER_ID, CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, NO_ORDER_ID,
     ORDER_CANCEL_REJECT, code,
 };
-use crate::reports::order_entry::{OrderStatus, describe_new_order};
+use crate::reports::order_entry::{OrderEntry, OrderStatus, describe_new_order};
 use crate::reports::refusal::Refusal;
 use crate::reports::update_key::get_subject_id;
 use crate::store::{SessionStore, Table};
@@ -56,9 +56,18 @@ impl SessionStore {
 }
 
 impl SessionOrders<'_> {
+    /// Removes the pending request `key`, which the gateway answers itself.
     pub(super) fn take_request(&mut self, key: u64) -> Option<PendingRequest> {
         let request = self.store.find_row::<PendingRequest>(key)?;
         self.remove_request(&request.tag, get_subject_id(&request.operation));
+        // The rejection of a cancel or replace that follows the order needs its ClOrdID.
+        if let Operation::New(order) = &request.operation {
+            let entry = OrderEntry {
+                status: OrderStatus::Rejected,
+                ..OrderEntry::from_order(describe_new_order(order, &request.tag, ABSENT_ORDER_ID))
+            };
+            self.store.put_row(order.client_order_id.0, &entry);
+        }
         Some(request)
     }
 

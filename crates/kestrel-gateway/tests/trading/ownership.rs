@@ -217,10 +217,20 @@ fn id_of_a_removed_session_serves_no_other_trader_until_its_reports_are_confirme
         set_trader(&mut world, "ALPHA");
         world.log_on(ALPHA, true);
         let reports = &world.traders[ALPHA].inbox;
-        reports.back().unwrap().assert_fields("150=F|11=X");
+        let fill = reports.back().unwrap().clone();
+        fill.assert_fields("150=F|11=X");
         world.run_for(CONFIRMATION_DURATION);
         set_trader(&mut world, "OTHER");
+        if loses_directory {
+            lose_directory(&mut world);
+        }
+        assert!(!world.try_log_on(ALPHA, 0, false));
         world.log_on(ALPHA, true);
+        world.traders[ALPHA].inbox.clear();
+        world.send_message(&format!("H 11=X|54=1|37={}", fill.get_value(37).unwrap()));
+        world.expect_message("35=j|380=0");
+        world.send_message(&format!("D 11=X|{BUY}|38=1"));
+        world.expect_message("150=0");
     }
 }
 

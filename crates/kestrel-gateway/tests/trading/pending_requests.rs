@@ -178,6 +178,16 @@ fn resend_of_a_day_order_with_the_transact_time_of_an_earlier_day_is_rejected() 
 }
 
 #[test]
+fn cancel_behind_an_order_that_never_reached_the_book_is_rejected_with_its_name() {
+    let mut world = World::start();
+    refuse_next_request(&world);
+    world.send_message(&format!("D 11=X|{BUY}|38=1"));
+    world.send_message("F 11=cancel|41=X|55=X|54=1");
+    world.expect_message("379=X|380=4");
+    world.expect_message("35=9|11=cancel|41=X|37=NONE|39=8|102=1");
+}
+
+#[test]
 fn replace_without_an_account_keeps_that_of_the_last_accepted_request() {
     for (quantity, original_name, account) in [
         (1_u64 << 63, "B", "FIRST"),

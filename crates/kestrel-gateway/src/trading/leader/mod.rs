@@ -313,7 +313,7 @@ impl Leader {
             self.active_channels.retain(|&id| {
                 let channel = self.channels.get_mut(&id).expect("the channel exists");
                 let session = store.change_session(id);
-                channel.assign_trader(session);
+                channel.assign_trader(session, link.get_wall_time());
                 channel.limit_unsent_reports(session);
                 channel.cancel_if_disconnected(session);
                 channel.reject_canceled_requests(session, self.term_position, link);
