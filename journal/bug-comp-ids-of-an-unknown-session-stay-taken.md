@@ -7,3 +7,4 @@
   sessions.
 - **Test:** `session_that_a_new_directory_has_never_served_frees_its_name_once_its_orders_have_ended`.
 - **Cost:** A name that was orphaned before release 0.4.0 is in no list, and needs its session added and removed once.
+- **Open:** `known_issue_name_that_an_earlier_release_has_orphaned_stays_taken` shows that case.

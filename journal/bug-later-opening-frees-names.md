@@ -7,3 +7,6 @@
   opening and the change, the new opening still counts.
 - **Test:** `later_opening_of_the_same_trading_date_frees_no_name`.
 - **Cost:** Gateway state version 5.
+- **Open:** In that case an order with fills gets 380=0 instead of "unknown", but its ClOrdID is accepted again, because the cluster does not serve
+  the earlier opening: `known_issue_later_opening_frees_names_if_no_gateway_has_seen_the_first`. Keeping every name since the previous close would
+  refuse yesterday's ClOrdIDs before each half day.

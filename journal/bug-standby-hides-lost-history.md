@@ -7,3 +7,5 @@
   order's status. A session whose first note was lost too looks new, and gets none.
 - **Test:** `standby_that_starts_first_announces_the_loss_once`.
 - **Cost:** A takeover after a salvage that has lost nothing also sends the News.
+- **Open:** Neither the cluster nor the standby has a trace of a session that was lost whole:
+  `known_issue_standby_cannot_announce_the_loss_of_a_whole_session`.

@@ -54,9 +54,16 @@ impl SessionOrders<'_> {
         let counters = &self.store.counters;
         let may_be_earlier_use = match self.find_name(name) {
             Some(NameUse::Retired(name)) if name.retirement == Retirement::Refused => false,
-            Some(NameUse::Retired(name)) if self.is_reusable(&name, request) => self
-                .find_named_order(&name)
-                .is_some_and(|entry| entry.is_open()),
+            Some(NameUse::Retired(name)) if self.is_reusable(&name, request) => {
+                // The day may have opened earlier, under a schedule that no gateway has seen.
+                let closed_hours = request.venue_day.close_before_opening..self.get_opening_time();
+                self.find_named_order(&name).is_some_and(|entry| {
+                    entry.is_open()
+                        || entry.order.state.cumulative_quantity.0 > 0
+                            && entry.status != OrderStatus::Expired
+                            && closed_hours.contains(&name.get_use_time().time)
+                })
+            }
             // Its request was abandoned, or its order is no longer remembered.
             Some(name_use) => return name_use.get_order_id().is_some(),
             None => false,

@@ -23,6 +23,8 @@ pub struct VenueDay {
     next_day: Option<(Date, Timestamp)>,
     /// The close of the day before that of `status`.
     previous_close: Timestamp,
+    /// The close of the day before `opened_day`.
+    pub close_before_opening: Timestamp,
     /// The day after that of `status`.
     following_day: Option<TradingDay>,
 }
@@ -43,13 +45,14 @@ impl VenueDay {
         ));
         while day.closes_at < status.closes_at {
             self.opened_day = Some((day.date, day.opens_at));
-            self.previous_close = day.closes_at;
+            self.close_before_opening = std::mem::replace(&mut self.previous_close, day.closes_at);
             day = find_day(day.closes_at);
         }
 
         let following_day = *self.following_day.insert(find_day(status.closes_at));
         self.next_day = Some((status.trading_date, status.opens_at));
         if status.is_open {
+            self.close_before_opening = self.previous_close;
             self.opened_day = self
                 .next_day
                 .replace((following_day.date, following_day.opens_at));

@@ -270,6 +270,11 @@ impl Cluster {
         self.rolled_back_sessions = sessions.map(|(key, _)| *key).collect();
     }
 
+    /// Has the effect of a history that ends before every session's opening.
+    pub fn forget_sessions(&mut self) {
+        self.sessions.clear();
+    }
+
     /// Has the effect of another program that opens the session.
     pub fn take_session(&mut self, client: ClientId, session: SessionId) {
         self.sessions

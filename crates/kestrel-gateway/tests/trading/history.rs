@@ -147,3 +147,18 @@ fn standby_that_starts_first_announces_the_loss_once() {
     world.log_on(ALPHA, true);
     world.expect_silence();
 }
+
+#[test]
+#[should_panic(expected = "known issue: the trader gets no News")]
+fn known_issue_standby_cannot_announce_the_loss_of_a_whole_session() {
+    let mut world = start_with_orders();
+    world.stop_gateway(0);
+    recover_cluster(&mut world, 0, 0);
+    world.get_cluster().forget_sessions();
+    lose_directory(&mut world);
+    world.log_on(ALPHA, true);
+    assert!(
+        !world.traders[ALPHA].inbox.is_empty(),
+        "known issue: the trader gets no News"
+    );
+}

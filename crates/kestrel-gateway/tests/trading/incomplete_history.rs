@@ -231,3 +231,38 @@ fn later_opening_of_the_same_trading_date_frees_no_name() {
         fill_order(&mut world, "X", 1);
     }
 }
+
+/// Returns a world whose gateway was down from before the opening, through a fill of `X`, until after a later opening.
+fn start_after_unseen_opening() -> World {
+    let mut world = World::start();
+    world.send_message(&format!("D 11=X|{BUY}|38=1|59=1"));
+    world.expect_message("150=0");
+    world.stop_gateway(0);
+    world.set_wall_time(NEXT_DAY);
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.set_wall_time("2027-01-16T10:30:00Z");
+    let operation = MarketOperation::SetSchedule(create_schedule("10:00", "16:00"));
+    world.administer(Authority::Quorum, &operation.encode());
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.expect_message("150=F|11=X");
+    world
+}
+
+#[test]
+fn order_that_has_traded_since_the_previous_close_is_not_unknown() {
+    expect_unknown_outcome(&mut start_after_unseen_opening(), "H 11=X|54=1");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the ClOrdID is accepted again")]
+fn known_issue_later_opening_frees_names_if_no_gateway_has_seen_the_first() {
+    let mut world = start_after_unseen_opening();
+    let answer = world
+        .send_message(&format!("D 11=X|{BUY}|38=1"))
+        .expect_message("11=X");
+    assert!(
+        answer.get_value(103) == Some("6"),
+        "known issue: the ClOrdID is accepted again"
+    );
+}

@@ -5,6 +5,7 @@ use kestrel_client::{ClientId, SessionId};
 use kestrel_gateway::SessionConfig;
 use kestrel_gateway::message::FixTime;
 use kestrel_protocol::codec;
+use kestrel_protocol::state_machine::Authority;
 
 use crate::failover::{NEW_CLIENT, TAKEOVER_DURATION, get_states};
 use crate::recovery::{BUY, CONFIRMATION_DURATION, lose_directory};
@@ -256,9 +257,7 @@ fn session_that_a_new_directory_has_never_served_frees_its_name_once_its_orders_
 #[test]
 #[should_panic(expected = "known issue: a guess of the CompIDs is confirmed")]
 fn known_issue_replicas_store_an_unkeyed_hash_of_the_comp_ids() {
-    let guess = SessionName(xxhash_rust::xxh3::xxh3_64(&codec::encode(&(
-        "KESTREL", "ALPHA",
-    ))));
+    let guess = compute_alpha_name();
     let world = World::start();
     let is_stored = world.get_cluster().executions.iter().any(|(_, request, _)| {
         matches!(request, Request::Extended(operation)
@@ -286,4 +285,35 @@ fn known_issue_gateway_that_has_claimed_no_name_does_not_keep_its_trader_from_an
         world.count_entries() == 1,
         "known issue: the resend has executed again"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the CompIDs stay taken")]
+fn known_issue_name_that_an_earlier_release_has_orphaned_stays_taken() {
+    let mut world = World::new(0);
+    let claim = ExtendedOperation::SetSessionName {
+        term: 0,
+        session: SessionId(77),
+        name: Some(compute_alpha_name()),
+    };
+    world.get_cluster().execute_operation(
+        (CLIENT, SessionId(0)),
+        Authority::Client,
+        &claim.encode(),
+    );
+    world.hosts[0].config.sessions.remove(ALPHA);
+    world.hosts[1].config.sessions.remove(BETA);
+    world.hosts[1].config.client = NEW_CLIENT;
+    (0..2).for_each(|index| world.start_gateway(index).unwrap());
+    world.run_for(2 * TAKEOVER_DURATION);
+    assert!(
+        world.try_log_on(ALPHA, 1, true),
+        "known issue: the CompIDs stay taken"
+    );
+}
+
+fn compute_alpha_name() -> SessionName {
+    SessionName(xxhash_rust::xxh3::xxh3_64(&codec::encode(&(
+        "KESTREL", "ALPHA",
+    ))))
 }
