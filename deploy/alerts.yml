@@ -129,7 +129,9 @@ groups:
           summary: The relay does not answer, so its clients use other routes.
 
       - alert: KestrelGatewayNotServing
-        expr: kestrel_gateway_state{state=~"starting|no_quorum|refused|key_replaced|sessions_in_use|disk_stalled|stalled|stopping"} == 1
+        expr: >-
+          kestrel_gateway_state{state=~"starting|no_quorum|refused|key_replaced|sessions_in_use|disk_stalled|stalled|stopping"}
+          == 1
         for: 1m
         labels: { severity: critical }
         annotations:
