@@ -14,4 +14,4 @@ before the cursor.
 
 **Cost and limits.** A new batch kind, so storage format 3. A count of recoveries would not tell two from one backup apart,
 so a history is named by the time at which it resumed. At first replicas voted for the batch in their old view, which can
-contradict a lost certificate. Only a cursor's text keeps the name. A report with a full window gets no recovery batch.
+contradict a lost certificate. Only a cursor's text keeps the name. A report may hold one more digest than the window.

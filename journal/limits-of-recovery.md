@@ -1,6 +1,6 @@
 # What no recovery can do
 
-Three known issues were examined for a fix. Each has an expected-failure test in `kestrel-storage`.
+These known issues were examined for a fix. Each has an expected-failure test in `kestrel-storage`.
 
 ## A batch that no disk holds
 
@@ -35,3 +35,26 @@ Test: `known_issue_true_backup_is_refused_once_its_signers_are_replaced`.
 If at most `f` signers are still members, the evicted keys and `f` liars can sign any history with the same signers. A rule
 that accepts the true file by itself accepts the forged one. Only a hash chain to a current proof tells them apart, and
 a file by itself does not hold one.
+
+## A fork that no file shows
+
+Test: `known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork`.
+
+Preferring the history with the later timestamp was tried, and [lost completed requests](bug-salvage-drops-checkpoint-after-clock-step.md):
+without the batches in between, a step back of the clocks looks the same.
+
+## An old salvage file that nothing contradicts
+
+Test: `known_issue_old_salvage_file_passes_if_the_progress_time_is_as_old`.
+
+If every record of later progress is lost or rolled back, an old file looks like that of a firm which stopped early. Requiring
+an order of the files in more cases was tried, and [refused correct recoveries](bug-recovery-refuses-current-files.md). An incident
+id that the operators pass would decide it, but changes the documented commands.
+
+## Not attempted
+
+Test: `known_issue_archive_blocks_that_do_not_decompress_are_not_merged`. Replicas compress different ranges with different
+proofs, so the compressed bytes have no majority in general. A fix needs parity data in each block.
+
+Test: `known_issue_damaged_base_is_not_fetched_again`. A peer has the same base only if it has pruned to the same checkpoint.
+The signed log stays exportable, and the next prune replaces the base.

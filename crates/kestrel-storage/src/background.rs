@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::batch::{FinalRun, is_within_run_limits};
-use kestrel_protocol::checkpoint::Manifest;
+use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage};
+use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage, Progress};
 
 use crate::archive::backfill::Backfill;
 use crate::archive::file::SequenceRange;
@@ -316,12 +316,10 @@ impl Background {
                 let result = self.archive.read_runs(first_sequence);
                 let runs = self.report_read_failure(now, result);
                 let byte_count = runs.as_deref().map_or(HISTORY_BYTES_TARGET, measure_runs);
-                let history = History {
-                    progress: *progress,
-                    runs: runs.unwrap_or_default(),
-                    batches: Vec::new(),
-                };
-                (PeerMessage::History(Box::new(history)), byte_count)
+                (
+                    self.create_history_answer(first_sequence, progress, runs.unwrap_or_default()),
+                    byte_count,
+                )
             }
             PeerRequest::Backfill { first_sequence } => {
                 let result = self.archive.read_runs_for_backfill(first_sequence);
@@ -369,6 +367,33 @@ impl Background {
             .peers
             .charge_peer(now, peer, Duration::from_micros(cost_us));
         answer
+    }
+
+    /// Returns `runs`. Without any, it offers the stored stable checkpoint if the node offers a later one that is deleted.
+    fn create_history_answer(
+        &self,
+        first_sequence: Sequence,
+        progress: Box<Progress>,
+        runs: Vec<Arc<FinalRun>>,
+    ) -> PeerMessage {
+        if runs.is_empty()
+            && let Some(offered) = &progress.checkpoint_proof
+            && let Ok(Some(sequence)) = self.store.find_stable_sequence()
+            && (first_sequence..offered.body.point.sequence).contains(&sequence)
+            && let Ok((_, manifest)) = self.store.open_checkpoint(CHECKPOINT_DIRECTORY, sequence)
+            && let Ok(proof) = self.store.read_proof(CHECKPOINT_DIRECTORY, &manifest)
+        {
+            let checkpoint = Arc::new(StableCheckpoint { manifest, proof });
+            return PeerMessage::CheckpointOffer {
+                checkpoint,
+                progress,
+            };
+        }
+        PeerMessage::History(Box::new(History {
+            progress: *progress,
+            runs,
+            batches: Vec::new(),
+        }))
     }
 
     /// Returns `runs` or, if they lack `first_sequence`, an offer of the checkpoint from which the archive continues.

@@ -73,11 +73,8 @@ impl Chain {
             .find_map(|certificate| Self::from_certificate(history, certificate))
     }
 
-    /// Rule R5: marks the end of the recovered history, if the report has capacity for one more batch.
-    pub fn append_recovery_batch(&mut self, cluster: &Cluster, timestamp: Timestamp) {
-        if self.report.batch_digests.len() as u64 >= cluster.get_limits().speculation_window {
-            return;
-        }
+    /// Rule R5: marks the end of the recovered history.
+    pub fn append_recovery_batch(&mut self, timestamp: Timestamp) {
         let batch = Batch::from(BatchContent {
             parent: self.tip,
             timestamp,

@@ -132,7 +132,7 @@ impl Store {
             ),
         };
         if report.has_lost_final_batches() || intact.get_count() < cluster.get_quorum_size() {
-            start.chain.append_recovery_batch(cluster, report.timestamp);
+            start.chain.append_recovery_batch(report.timestamp);
         }
         let reachable_points = list_reachable_points(&history);
         Ok(RecoveryPlan {

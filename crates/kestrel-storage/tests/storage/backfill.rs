@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::peer::{PeerMessage, Progress};
 use kestrel_storage::Disk;
 
 use crate::fixture::{
-    Node, Promises, check_final_runs, create_filled_disk, create_forked_run, create_options,
-    create_store, get_point, list_paths,
+    Node, Promises, check_final_runs, copy_disk, create_filled_disk, create_forked_run,
+    create_options, create_store, get_point, list_paths,
 };
 use crate::peers::{
     LAST_SEQUENCE, answer_correctly, create_rebuilt_node, create_source, deliver_message,
@@ -140,4 +141,47 @@ fn backfill_ends_although_every_answer_outlasts_the_first_timeout() {
             deliver_message(&mut node, peer, answer);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a damaged base stays")]
+fn known_issue_damaged_base_is_not_fetched_again() {
+    let disk = create_filled_disk(LAST_SEQUENCE);
+    create_store(&disk, 2).prune(Sequence(u64::MAX)).unwrap();
+    let mut source = Node::open(create_store(&copy_disk(&disk, 1), 3)).unwrap();
+    disk.flip_bit(&list_paths(&disk, ".checkpoint")[0], 100)
+        .unwrap();
+
+    let mut node = Node::open(create_store(&disk, 3)).unwrap();
+    while node.now < Duration::from_secs(20) {
+        node.poll().unwrap();
+        if let Some((peer, request)) = node.sent.pop() {
+            deliver_message(&mut node, peer, request_answer(&mut source, request));
+        }
+    }
+    assert!(
+        node.store.check_base().is_ok(),
+        "known issue: a damaged base stays"
+    );
+}
+
+#[test]
+fn pruned_replica_offers_its_stored_checkpoint_if_it_lacks_the_newest_stable_one() {
+    let (mut node, _) = create_pruned_source();
+    let expected = node.stable.clone().unwrap();
+    let mut later_proof = expected.proof.clone();
+    later_proof.body.point = get_point(2 * LAST_SEQUENCE);
+    node.run_task(LedgerTask::SendHistory {
+        peer: ReplicaId(1),
+        first_sequence: Sequence(1),
+        progress: Box::new(Progress {
+            checkpoint_proof: Some(later_proof),
+            ..Progress::default()
+        }),
+    });
+    node.poll().unwrap();
+    let answer = node.sent.pop().unwrap().1;
+    assert!(
+        matches!(answer, PeerMessage::CheckpointOffer { checkpoint, .. } if checkpoint == expected)
+    );
 }

@@ -299,7 +299,8 @@ impl Consensus {
         let report = &view_change.report;
         let is_well_formed = report.certificate.body.0.view < view_change.view
             && report.certificate.signatures.len() <= cluster.get_quorum_size()
-            && report.batch_digests.len() as u64 <= cluster.get_limits().speculation_window;
+            // Rule R5: a recovery batch can follow a full window.
+            && report.batch_digests.len() as u64 <= cluster.get_limits().speculation_window + 1;
         if is_well_formed {
             Ok(())
         } else {

@@ -16,7 +16,8 @@ use kestrel_storage::{Disk, RecoveryOptions, RecoveryPlan, Store};
 
 use crate::fixture::{
     CLUSTER, Node, Promises, Recorder, check_final_runs, create_cluster, create_filled_disk,
-    create_forked_run, create_options, create_store, get_point, sign_quorum,
+    create_forked_run, create_options, create_run, create_store, get_point, list_paths,
+    sign_quorum,
 };
 
 const REHEARSAL_TIME: Timestamp = Timestamp(100_000_000);
@@ -215,4 +216,75 @@ fn files_may_be_written_in_any_order_if_every_quorum_has_an_intact_log() {
     }
     let report = plan_recovery(&create_store(&erased_disk, 2), &directory, None).report;
     assert_eq!(report.missing_replicas, []);
+}
+
+#[test]
+fn recovery_batch_follows_a_full_window_of_voted_batches() {
+    let window = CLUSTER.get_limits().speculation_window;
+    let disk = SimulatedDisk::new(0);
+    let mut node = Node::create(&disk);
+    for batch in create_run(1, window).batches {
+        node.opened.log.append(&Record::Batch(batch));
+    }
+    node.shut_down();
+    let store = create_store(&disk, 2);
+    plan_recovery(&store, &SimulatedDisk::new(1), None)
+        .apply()
+        .unwrap();
+    assert_eq!(
+        store.inspect().unwrap().voted_sequence,
+        Sequence(window + 1)
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an abandoned history is recovered")]
+fn known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork() {
+    let directory = SimulatedDisk::new(0);
+    let (current, expected) = create_forked_disk();
+    write_salvage_file(&directory, 0, &create_filled_disk(600), &[], NOW);
+    let report = plan_recovery(&create_store(&current, 2), &directory, None).report;
+    assert_eq!(
+        report.tip, expected,
+        "known issue: an abandoned history is recovered"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an old salvage file passes")]
+fn known_issue_old_salvage_file_passes_if_the_progress_time_is_as_old() {
+    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
+    for (id, time) in (0..).zip([NOW, NOW, NOW, REHEARSAL_TIME]) {
+        write_salvage_file(&directory, id, &disk, &[], time);
+    }
+    let report = plan_recovery(&create_store(&disk, 2), &directory, Some(REHEARSAL_TIME)).report;
+    assert_eq!(
+        report.missing_replicas,
+        [ReplicaId(3)],
+        "known issue: an old salvage file passes"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: archived batches are lost")]
+fn known_issue_archive_blocks_that_do_not_decompress_are_not_merged() {
+    let create_backup = |damage_offset: usize| {
+        let disk = create_filled_disk(6);
+        for path in list_paths(&disk, ".wal") {
+            disk.remove_file(&path).unwrap();
+        }
+        let (path, contents) = disk.read_files().remove(0);
+        let frame_offset = memchr::memmem::find(&contents, &0xFD2F_B528_u32.to_le_bytes()).unwrap();
+        disk.flip_bit(&path, 8 * (frame_offset + damage_offset))
+            .unwrap();
+        Arc::new(disk) as Arc<dyn Disk>
+    };
+    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
+    write_salvage_file(&directory, 0, &disk, &[0, 1, 2].map(create_backup), NOW);
+    let report = plan_recovery(&create_store(&disk, 2), &directory, None).report;
+    assert_eq!(
+        report.tip,
+        get_point(6),
+        "known issue: archived batches are lost"
+    );
 }
