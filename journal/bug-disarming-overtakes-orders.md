@@ -7,8 +7,7 @@ traded.
 
 **Cause.** The ending went out at once in the renewals' session.
 
-**Fix.** It waits for the session's earlier requests, and the renewals continue meanwhile. An ending that cancels waits at most 1
-s, so that a blocked session cannot keep its orders trading; `needs_lease` refuses the rest.
+**Fix.** It waits for the session's earlier requests, and the renewals continue meanwhile. An ending that cancels is also sent after 1 s, so that a blocked session cannot keep its orders trading.
 
 **Test.** `ending_follows_the_earlier_orders_of_its_session_and_precedes_the_next_arming`.
 

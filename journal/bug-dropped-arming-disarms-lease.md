@@ -6,8 +6,7 @@
 
 **Cause.** A dropped arming always ended the lease, whoever had armed it.
 
-**Fix.** A task awaits the arming's result, and ends the lease only if that request armed it. Otherwise the lease lapses after the
-minimum timeout.
+**Fix.** A task awaits the arming's result, and ends the lease only if that request armed it. Otherwise the lease lapses at its deadline.
 
 **Test.** `dropped_arming_lets_the_lease_of_an_earlier_holder_lapse`.
 

@@ -14,5 +14,4 @@ s.
 **Test.** `expired_orders_fill_no_limit_behind_the_backlog_of_another_firm`,
 `order_is_told_to_retry_while_too_many_ended_orders_fill_its_quota`.
 
-**Cost.** It needs rules version 4. Expired orders that were entered before the upgrade still wait for the batches' removals, and
-so does a symbol's place in `symbols_max`.
+**Cost.** It needs rules version 4. A symbol of ended orders still counts toward `symbols_max` until their removal.

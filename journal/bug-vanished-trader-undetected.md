@@ -6,10 +6,9 @@
 
 **Cause.** Linux sends no keepalive probe while output is unacknowledged.
 
-**Fix.** The socket has a `TCP_USER_TIMEOUT` of 25 s. A first version polled `TCP_INFO`, which tells a slow reader from a dead
-host, but that needs unsafe code, which the crate forbids.
+**Fix.** The gateway reads `TCP_INFO` every 2 s, and closes a connection whose peer has answered no packet for 25 s. A first fix
+with `TCP_USER_TIMEOUT` [disconnected slow readers](bug-slow-trader-disconnected.md).
 
-**Test.** `connection_to_a_vanished_host_fails_while_a_report_is_unacknowledged`.
+**Test.** `vanished_peer_is_silent_while_output_is_pending_and_a_slow_reader_is_not`.
 
-**Cost.** A live engine whose socket buffer stays full for 25 s is disconnected too. The time counts from the first unacknowledged
-report, so detection takes up to 50 s.
+**Cost.** One system call for each connection every 2 s.

@@ -431,18 +431,16 @@ impl StateMachine for Book {
     type Prepared = PreparedOperation;
 
     fn supersedes(executed: &[u8], pending: &[u8], rules_version: RulesVersion) -> bool {
-        let decode_settings = |bytes| match Request::decode(bytes, rules_version)? {
+        let decode_operation = |bytes| match Request::decode(bytes, rules_version)? {
             Request::Extended(ref extended)
                 if let ExtendedOperation::Market(operation) = &**extended =>
             {
-                Some(operation.list_settings())
+                Some(operation.clone())
             }
             _ => None,
         };
-        let settings = decode_settings(executed).zip(decode_settings(pending));
-        settings.is_some_and(|(executed, pending)| {
-            executed.iter().any(|setting| pending.contains(setting))
-        })
+        let operations = decode_operation(executed).zip(decode_operation(pending));
+        operations.is_some_and(|(executed, pending)| executed.supersedes(&pending))
     }
 
     fn is_cancellation(operation: &[u8], rules_version: RulesVersion) -> bool {
@@ -451,6 +449,7 @@ impl StateMachine for Book {
             **extended,
             ExtendedOperation::Market(
                 MarketOperation::RenewSessionLease { .. }
+                    | MarketOperation::ArmSessionLease { .. }
                     | MarketOperation::ExtendSessionLease { .. }
                     | MarketOperation::EndSessionLease { .. }
                     | MarketOperation::SetKillSwitch { is_engaged: true, .. }

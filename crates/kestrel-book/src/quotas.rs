@@ -149,6 +149,9 @@ impl Book {
     #[cold]
     pub(crate) fn adopt_rules(&mut self, rules_version: RulesVersion) {
         self.set_rules_version(rules_version);
+        if rules_version >= RulesVersion::V4 {
+            self.split_shared_expiry_lists();
+        }
         let listing_count = self.store.listings.get_length() as Slot;
         self.store.emptied_listings.extend(0..listing_count);
         self.free_listings();

@@ -141,7 +141,9 @@ impl ExtendedOperation {
         match self {
             Self::FindOrder { .. }
             | Self::Market(
-                MarketOperation::ExtendSessionLease { .. } | MarketOperation::ChangeRules(_),
+                MarketOperation::ExtendSessionLease { .. }
+                | MarketOperation::ArmSessionLease { .. }
+                | MarketOperation::ChangeRules(_),
             ) => RulesVersion::V4,
             Self::TransferOrder { .. } | Self::SetSessionName { .. } => RulesVersion::V3,
             _ => RulesVersion::V2,

@@ -1,4 +1,4 @@
-//! What a firm's own key and a drop copy client may execute on their own authority, from rules version 4 on.
+//! What a firm's own key and a drop copy client may execute, from rules version 4 on.
 
 use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Authority, Context};
@@ -22,7 +22,9 @@ impl From<&Operation> for Access {
             Operation::GetOrder(_) | Operation::ListOrders { .. } | Operation::GetDepth { .. } => {
                 Self::Read
             }
-            Operation::Cancel { .. } | Operation::MassCancel { .. } => Self::Cancel,
+            Operation::Cancel { .. }
+            | Operation::MassCancel { .. }
+            | Operation::CancelClientOrders => Self::Cancel,
             _ => Self::Trade,
         }
     }
@@ -61,7 +63,7 @@ impl Book {
         operation: impl Into<Access>,
     ) -> Result<(), RejectReason> {
         let drop_copies = &self.store.market.drop_copies;
-        if context.rules_version < RulesVersion::V4 || context.authority != Authority::Client {
+        if context.rules_version < RulesVersion::V4 || context.authority == Authority::Quorum {
             Ok(())
         } else if context.client == ClientId::from_firm(context.firm) {
             // The key may have entered orders under earlier rules.
@@ -69,7 +71,10 @@ impl Book {
                 Access::Read | Access::Cancel => Ok(()),
                 _ => Err(RejectReason::FirmKey),
             }
-        } else if !drop_copies.is_empty() && drop_copies.contains(&(context.firm, context.client)) {
+        } else if !drop_copies.is_empty()
+            && context.authority == Authority::Client
+            && drop_copies.contains(&(context.firm, context.client))
+        {
             match operation.into() {
                 Access::Read | Access::Bookkeeping => Ok(()),
                 _ => Err(RejectReason::ReadOnly),

@@ -139,6 +139,7 @@ impl Book {
         match *operation {
             MarketOperation::RenewSessionLease { .. }
             | MarketOperation::ExtendSessionLease { .. }
+            | MarketOperation::ArmSessionLease { .. }
             | MarketOperation::GetClient => WorkClass::Ordinary,
             MarketOperation::EndSessionLease {
                 session,

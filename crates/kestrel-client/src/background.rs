@@ -34,6 +34,8 @@ pub enum Task {
     Abandon(Arc<SharedSession>),
     Close(Arc<SharedSession>),
     Prioritize(SessionId),
+    /// Applies the function to the unsent requests from this number on.
+    Rewrite(SessionId, RequestNumber, fn(&mut [u8], &mut RequestOptions)),
     /// The range indexes `Queue::operations`.
     Submit(Arc<SharedSession>, Range<usize>, RequestOptions),
     Void(Arc<SharedSession>, RequestNumber),
@@ -346,6 +348,7 @@ impl Dispatcher {
                 });
             }
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
+            Task::Rewrite(id, first, rewrite) => client.rewrite_unsent_requests(id, first, rewrite),
             Task::Prioritize(id) => client.prioritize_session(id),
             Task::ReportStreamStall => driver.report_stream_stall(0),
             Task::SendStreamRequest(replica, request) => {

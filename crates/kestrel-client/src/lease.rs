@@ -7,12 +7,12 @@ use std::task::Waker;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use kestrel_book::{ExtendedOperation, MarketOperation, OperationResult, RejectReason, Request};
-use kestrel_protocol::ids::RulesVersion;
+use kestrel_book::{MarketOperation, OperationResult, RejectReason};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
 use crate::background::Task;
+use crate::protected_orders::{encode_with_lease_flag, is_order_entry};
 use crate::{
     Client, Error, NotSent, Operation, Pending, Rejection, RequestNumber, Response, Session,
     SessionError, SessionId, UnknownCause,
@@ -20,8 +20,8 @@ use crate::{
 
 /// The book's shortest lease allows for this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-/// How long an ending that cancels the orders waits for the session's earlier requests. The book refuses the orders among
-/// those that arrive later.
+/// How long an ending that cancels the orders waits for the session's earlier requests. It is then sent at once, and
+/// again after those requests.
 const CANCELLATION_DELAY_MAX: Duration = Duration::from_secs(1);
 /// The renewals use the protected session's id plus this offset, modulo 2^32. They thus take no request number from the
 /// orders and do not wait behind them, and only processes that protect the same session shut each other out.
@@ -106,7 +106,9 @@ impl LeaseTable {
     ) -> Result<(), NotSent> {
         let lease = self.find_held_lease(session);
         match lease.and_then(|state| state.first_loss.get().copied()) {
-            Some(loss) if is_order_entry(operation) => Err(NotSent::LeaseLost(session, loss)),
+            Some(loss) if is_order_entry(&encode_book_operation(operation)) => {
+                Err(NotSent::LeaseLost(session, loss))
+            }
             _ => Ok(()),
         }
     }
@@ -129,33 +131,17 @@ impl LeaseTable {
         operation: &impl Operation,
     ) -> Option<Vec<u8>> {
         self.find_held_lease(session)?;
-        let mut request = decode_request(operation)?;
-        let operation = match &mut request {
-            Request::Basic(operation) => operation,
-            Request::Extended(extended) => match &mut **extended {
-                ExtendedOperation::Tagged(tagged) => &mut tagged.operation,
-                _ => return None,
-            },
-        };
-        let kestrel_book::Operation::New(order) = operation else {
-            return None;
-        };
-        order.needs_lease = true;
-        Some(request.encode())
+        encode_with_lease_flag(&encode_book_operation(operation), true)
     }
 }
 
-fn decode_request<T: Operation>(operation: &T) -> Option<Request> {
+/// Returns no bytes for an administrative operation.
+fn encode_book_operation<T: Operation>(operation: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
-    operation.encode_into(&mut bytes);
-    Request::decode(&bytes, RulesVersion::CURRENT).filter(|_| !T::IS_ADMINISTRATIVE)
-}
-
-fn is_order_entry(operation: &impl Operation) -> bool {
-    matches!(
-        decode_request(operation).and_then(|request| request.get_operation()),
-        Some(kestrel_book::Operation::New(_) | kestrel_book::Operation::Replace(_))
-    )
+    if !T::IS_ADMINISTRATIVE {
+        operation.encode_into(&mut bytes);
+    }
+    bytes
 }
 
 /// What a [`SessionLease`] shares with the task that renews it.
@@ -212,7 +198,7 @@ impl Renewer {
     fn submit_renewal(&self, may_arm: bool) -> Result<Pending, Error> {
         let (session, timeout_us) = (self.protected_session, self.timeout_us);
         let operation = if may_arm {
-            MarketOperation::RenewSessionLease {
+            MarketOperation::ArmSessionLease {
                 session,
                 timeout_us,
             }
@@ -245,7 +231,9 @@ impl Renewer {
             {
                 return Err(self.create_replaced_error());
             }
-            self.submit_end(cancels_orders)
+            let pending = self.submit_end(cancels_orders);
+            self.renewal_session.begin_closing();
+            pending
         })
     }
 
@@ -259,15 +247,8 @@ impl Renewer {
             match result {
                 _ if others.iter().any(is_renewed) => return Ok(()),
                 Ok(OperationResult::Applied) => self.submit_end(false)?.discard(),
-                // The lease is that of a holder that is gone, so it must lapse, and not only after this call's timeout.
-                Ok(_) => {
-                    let operation = MarketOperation::ExtendSessionLease {
-                        session: self.protected_session,
-                        timeout_us: 0,
-                    };
-                    self.renewal_session.submit_unlimited(&operation)?.discard();
-                }
-                Err(_) => {}
+                // The request has failed, or has left the lease of an earlier holder as it was.
+                _ => {}
             }
             self.renewal_session.begin_closing();
             Ok(())
@@ -275,14 +256,11 @@ impl Renewer {
     }
 
     fn submit_end(&self, cancels_orders: bool) -> Result<Pending, Error> {
-        let pending = self
-            .renewal_session
+        self.renewal_session
             .submit_unlimited(&MarketOperation::EndSessionLease {
                 session: self.protected_session,
                 cancels_orders,
-            });
-        self.renewal_session.begin_closing();
-        pending
+            })
     }
 
     async fn run_renewals(self) {
@@ -296,6 +274,7 @@ impl Renewer {
             let result = async { self.submit_renewal(has_lapsed)?.await?.get_book_result() }.await;
             has_lapsed = result == Err(Rejection::Book(RejectReason::LeaseLapsed).into());
             match result {
+                _ if has_lapsed && self.state.is_ending.load(Ordering::Relaxed) => return,
                 _ if has_lapsed => self.report_loss(LeaseLoss::Lapsed),
                 Ok(_) => {}
                 Err(Error::Rejected(rejection)) => self.report_loss(LeaseLoss::Rejected(rejection)),
@@ -358,7 +337,7 @@ impl Client {
         };
 
         let arming = lease.arming.insert(renewer.submit_renewal(true)?);
-        arming
+        let result = arming
             .peek_result(request_timeout)
             .await?
             .get_book_result()?;
@@ -371,6 +350,10 @@ impl Client {
             .first_number
             .store(first_number, Ordering::Relaxed);
         renewer.replace_earlier_leases()?;
+        // The call can no longer be dropped, so the earlier holder's lease gets this call's timeout.
+        if result == OperationResult::SessionLeaseExtended {
+            renewer.submit_renewal(false)?.discard();
+        }
         self.get_tasks().spawn_task(renewer.run_renewals());
         Ok(lease)
     }
@@ -434,25 +417,32 @@ impl SessionLease {
             .lock_sessions()
             .get(&renewer.protected_session)
             .cloned();
-        let barrier = session.and_then(|session| {
-            let end = session.lock_results().get_next_number();
-            let completion = session.lock_results().poll_completion(end, Waker::noop());
-            completion.is_pending().then_some((session, end))
-        });
+        // The requests of a replaced lease's session belong to its successor.
+        let barrier = session
+            .filter(|_| !renewer.state.removal.initialized())
+            .and_then(|session| {
+                let end = client.prepare_lease_ending(&session, cancels_orders);
+                let completion = session.lock_results().poll_completion(end, Waker::noop());
+                completion.is_pending().then_some((session, end))
+            });
         let task = match barrier {
             None => {
                 let pending = renewer.finish_ending(cancels_orders);
                 client.get_tasks().spawn_task(async move { pending?.await })
             }
             Some((session, end)) => client.get_tasks().spawn_task(async move {
-                let completion =
+                let mut completion =
                     poll_fn(|context| session.lock_results().poll_completion(end, context.waker()));
-                let delay_max = if cancels_orders {
-                    CANCELLATION_DELAY_MAX
-                } else {
-                    Duration::MAX
-                };
-                _ = tokio::time::timeout(delay_max, completion).await;
+                if cancels_orders
+                    && tokio::time::timeout(CANCELLATION_DELAY_MAX, &mut completion)
+                        .await
+                        .is_err()
+                {
+                    renewer
+                        .update_leases(|_, _| renewer.submit_end(true))?
+                        .discard();
+                }
+                completion.await;
                 renewer.finish_ending(cancels_orders)?.await
             }),
         };

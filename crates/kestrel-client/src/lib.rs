@@ -29,6 +29,7 @@ mod mismatch;
 mod opening;
 mod operation;
 mod paging;
+mod protected_orders;
 mod reader;
 mod response;
 mod results;

@@ -200,6 +200,19 @@ impl Results {
         !self.is_closing && self.ending.is_none()
     }
 
+    /// Returns the first request that cannot be sent before the application receives or acknowledges a result.
+    pub fn get_window_end(
+        &self,
+        session_window: u32,
+        acknowledgement: Acknowledgement,
+    ) -> RequestNumber {
+        let acknowledged_through = match acknowledgement {
+            Acknowledgement::OnDelivery => self.released_through,
+            Acknowledgement::Explicit => self.acknowledged_through,
+        };
+        RequestNumber(acknowledged_through + u64::from(session_window) + 1)
+    }
+
     pub fn get_released_through(&self) -> RequestNumber {
         RequestNumber(self.released_through)
     }

@@ -102,6 +102,30 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             .remove_stale_operations(is_stale, self.undo);
     }
 
+    /// Discards the pending approvals about each member whose keys are not those of the genesis. The rules before version 4
+    /// kept them through a replacement, and did not record which came first.
+    pub(super) fn discard_earlier_member_approvals(&mut self) {
+        for (firm, initial) in self
+            .cluster
+            .iter_replicas()
+            .zip(&self.cluster.genesis.members)
+        {
+            if self.state.configuration.firms[firm.to_index()]
+                .member_entry
+                .member
+                != *initial
+            {
+                let is_stale = |pending: AdminOperation<'_>| match pending {
+                    AdminOperation::WithdrawChange(change) => change.concerns_member(firm),
+                    _ => false,
+                };
+                self.state
+                    .approvals
+                    .remove_stale_operations(is_stale, self.undo);
+            }
+        }
+    }
+
     pub(super) fn change_limits(&mut self, changes: &LimitChanges) -> Result<(), AdminError> {
         let limits = changes.apply_to(&self.state.configuration.limits)?;
         self.update_configuration(|configuration| {

@@ -28,6 +28,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
                 && version >= RulesVersion::V4
             {
                 self.complete_earlier_suspensions();
+                self.discard_earlier_member_approvals();
             }
             self.update_configuration(|configuration| configuration.rules_version = version);
         }

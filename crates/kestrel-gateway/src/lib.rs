@@ -64,6 +64,7 @@ pub use gateway::{Gateway, RoundOutput};
 pub use journal::{Journal, JournalOptions, OpenedJournal};
 pub use link::{ClusterLink, LinkEvent};
 pub use metrics::{GatewayState, GatewayStatus};
+pub use network::ReadPeerSilence;
 pub use notices::Notices;
 pub use parsed_input::ParsedInput;
 pub use reports::fix_tag::FixTag;

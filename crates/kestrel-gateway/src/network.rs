@@ -1,6 +1,7 @@
 //! The thread that owns the traders' sockets and TLS. It also parses the requests and formats the reports.
 
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -36,8 +37,15 @@ pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel closes a connection about 25 s after its host has vanished, also without FIX heartbeats.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-/// It bounds the unanswered keepalive probes, and also the retransmissions, during which the kernel sends no probe.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(25);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// The same limit while output is pending. The kernel then sends no keepalive probe, and retransmits for about 15 minutes.
+/// `TCP_USER_TIMEOUT` would also close the connection of a live host that only reads slowly.
+const PEER_SILENCE_MAX: Duration = Duration::from_secs(25);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Returns how long the peer of a socket has been silent, or zero unless it has left the kernel's packets unanswered. It needs
+/// unsafe code, so the program supplies it.
+pub type ReadPeerSilence = fn(RawFd) -> io::Result<Duration>;
 
 pub enum Input {
     Connected(Writer),
@@ -87,6 +95,7 @@ pub struct Network {
     pub metrics: Arc<Metrics>,
     pub watchdog: Arc<Watchdog>,
     pub wake: Box<dyn Fn() + Send + Sync>,
+    pub read_peer_silence: ReadPeerSilence,
 }
 
 pub fn load_tls(config: &TlsConfig) -> Result<TlsAcceptor, GatewayError> {
@@ -106,12 +115,12 @@ pub fn load_tls(config: &TlsConfig) -> Result<TlsAcceptor, GatewayError> {
     Ok(Arc::new(server_config).into())
 }
 
-fn configure_socket(socket: &TcpStream, acknowledgement_timeout: Duration) -> io::Result<()> {
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new()
         .with_time(KEEPALIVE_TIME)
-        .with_interval(KEEPALIVE_INTERVAL);
-    SockRef::from(socket).set_tcp_user_timeout(Some(acknowledgement_timeout))?;
+        .with_interval(KEEPALIVE_INTERVAL)
+        .with_retries(KEEPALIVE_PROBE_COUNT);
     SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
 
@@ -172,14 +181,29 @@ impl Network {
         socket: TcpStream,
         slot: Arc<ConnectionSlot>,
     ) -> io::Result<()> {
-        configure_socket(&socket, ACKNOWLEDGEMENT_TIMEOUT)?;
-        match &self.tls {
-            Some(tls) => {
-                let stream = timeout(LOGON_TIMEOUT, tls.accept(socket)).await??;
-                self.serve_stream(id, stream, slot).await
+        configure_socket(&socket)?;
+        let watch = self.watch_peer(socket.as_raw_fd());
+        let service = async {
+            match &self.tls {
+                Some(tls) => {
+                    let stream = timeout(LOGON_TIMEOUT, tls.accept(socket)).await??;
+                    self.serve_stream(id, stream, slot).await
+                }
+                None => self.serve_stream(id, socket, slot).await,
             }
-            None => self.serve_stream(id, socket, slot).await,
+        };
+        tokio::select! {
+            result = service => result,
+            result = watch => result,
         }
+    }
+
+    /// Fails once the host at the other end of `socket` has vanished.
+    async fn watch_peer(&self, socket: RawFd) -> io::Result<()> {
+        while (self.read_peer_silence)(socket)? < PEER_SILENCE_MAX {
+            sleep(SILENCE_CHECK_INTERVAL).await;
+        }
+        Err(io::ErrorKind::TimedOut.into())
     }
 
     async fn serve_stream(
@@ -253,24 +277,6 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn connection_to_a_vanished_host_fails_while_a_report_is_unacknowledged() {
-        /// The instruction `BPF_RET`. With the operand 0, it drops every packet.
-        const RETURN_CODE: u16 = 6;
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let trader = TcpStream::connect(listener.local_addr().unwrap())
-            .await
-            .unwrap();
-        let (mut socket, _) = listener.accept().await.unwrap();
-        configure_socket(&socket, Duration::from_millis(500)).unwrap();
-        let filter = socket2::SockFilter::new(RETURN_CODE, 0, 0, 0);
-        SockRef::from(&trader).attach_filter(&[filter]).unwrap();
-
-        socket.write_all(b"report").await.unwrap();
-        let result = timeout(Duration::from_secs(30), socket.read_u8()).await;
-        assert_eq!(result.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
-    }
-
     #[test]
     fn connection_is_closed_while_the_main_thread_hangs_in_a_write() {
         let listener = kestrel_transport::bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
@@ -286,6 +292,7 @@ mod tests {
             metrics: Arc::default(),
             watchdog: watchdog.clone(),
             wake: Box::new(|| {}),
+            read_peer_silence: |_| Ok(Duration::ZERO),
         };
         let place_thread: PlaceThread = Arc::new(|| {});
         network

@@ -22,7 +22,9 @@ use crate::gateway::RoundOutput;
 use crate::journal::JournalOptions;
 use crate::link::read_wall_clock;
 use crate::metrics::{Metrics, Stage};
-use crate::network::{CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, Writer, load_tls};
+use crate::network::{
+    CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, ReadPeerSilence, Writer, load_tls,
+};
 use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
 use crate::threads::PlaceThread;
@@ -105,6 +107,7 @@ pub struct Server<A> {
     port: Port,
     compactor: Option<Compactor>,
     place_thread: PlaceThread,
+    read_peer_silence: ReadPeerSilence,
 }
 
 impl Server<Echo> {
@@ -118,6 +121,7 @@ impl Server<Echo> {
             metrics,
             compactor: None,
             place_thread: Arc::new(|| {}),
+            read_peer_silence: |_| Ok(Duration::ZERO),
         })
     }
 }
@@ -129,6 +133,7 @@ impl Server<Trading<ThreadedLink>> {
         directory: &ClusterDirectory,
         cluster_config: &ClusterConfig,
         place_thread: PlaceThread,
+        read_peer_silence: ReadPeerSilence,
     ) -> Result<Self, GatewayError> {
         let metrics = Arc::<Metrics>::default();
         let connect = |client: ClientId| {
@@ -174,6 +179,7 @@ impl Server<Trading<ThreadedLink>> {
             port,
             compactor: Some(opened.compactor),
             place_thread,
+            read_peer_silence,
         })
     }
 }
@@ -252,6 +258,7 @@ impl<A: Application> Server<A> {
             inputs: sender,
             metrics: self.metrics.clone(),
             wake: application.get_waker(),
+            read_peer_silence: self.read_peer_silence,
         };
         network
             .spawn_thread(listener, limits, &self.place_thread)

@@ -2,6 +2,7 @@
 
 #[macro_use]
 mod output;
+mod peer_silence;
 mod time_zones;
 
 mod arguments;

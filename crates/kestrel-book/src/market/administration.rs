@@ -36,7 +36,16 @@ impl Book {
             MarketOperation::ListSessions { start } => {
                 return Ok(self.list_sessions(context.client, start));
             }
+            MarketOperation::ArmSessionLease { session, .. }
+                if self.check_session_lease(context.client, session).is_ok() =>
+            {
+                return Ok(OperationResult::SessionLeaseExtended);
+            }
             MarketOperation::RenewSessionLease {
+                session,
+                timeout_us,
+            }
+            | MarketOperation::ArmSessionLease {
                 session,
                 timeout_us,
             } => return self.renew_session_lease(call, session, timeout_us),

@@ -68,7 +68,7 @@ const VARIANT_STARTS: [Expiry; 3] = [
     Expiry::Day(Date(0)),
 ];
 
-/// The client is `None` for the orders from before rules version 4, which share one list for each expiry.
+/// The client is `None` before rules version 4, when all clients shared one list for each expiry.
 pub type ExpiryListKey = (Expiry, Option<ClientId>);
 
 #[derive(Clone, Copy)]
@@ -176,6 +176,17 @@ impl Book {
         }
         if self.store.rules_version >= RulesVersion::V4 {
             self.move_day_orders_back();
+        }
+    }
+
+    /// Moves the orders of earlier rules to the lists of their clients.
+    pub(crate) fn split_shared_expiry_lists(&mut self) {
+        let keys = self.store.expiries.lists.keys();
+        for key in Vec::from_iter(keys.copied().filter(|(_, client)| client.is_none())) {
+            while let Some(&Ends { first, .. }) = self.store.expiries.lists.get(&key) {
+                self.unlink_expiry(first);
+                self.link_expiry(first, key.0);
+            }
         }
     }
 

@@ -85,6 +85,11 @@ pub enum MarketOperation {
         session: SessionId,
         timeout_us: u64,
     },
+    /// Like `RenewSessionLease`, but a lease that is armed keeps its deadline. It needs rules version 4.
+    ArmSessionLease {
+        session: SessionId,
+        timeout_us: u64,
+    },
 }
 
 impl MarketOperation {
@@ -102,6 +107,7 @@ impl MarketOperation {
             | Self::SetKillSwitch { .. } => authority != Authority::Quorum,
             Self::RenewSessionLease { .. }
             | Self::ExtendSessionLease { .. }
+            | Self::ArmSessionLease { .. }
             | Self::EndSessionLease { .. } => authority == Authority::Client,
             Self::SetClientRules(_) | Self::SetDropCopy(_) => {
                 matches!(authority, Authority::Firm(_))

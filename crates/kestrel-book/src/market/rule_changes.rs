@@ -95,7 +95,7 @@ impl RuleChange {
 /// One setting that has more than two values. An approval of a two-valued one is for the value that is not in effect, so it
 /// cannot outlast a change.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Setting {
+enum Setting {
     Hours,
     TimeZone,
     Weekdays,
@@ -107,8 +107,20 @@ pub(crate) enum Setting {
 }
 
 impl MarketOperation {
+    /// Returns whether the operation replaces a setting on which an approval of `pending` rests.
+    pub(crate) fn supersedes(&self, pending: &Self) -> bool {
+        let mut settings = pending.list_settings();
+        if let Self::SetSymbolRules { .. } = pending {
+            // It may hold values of the venue's default.
+            settings.extend([Setting::TickSize(None), Setting::Band(None)]);
+        }
+        self.list_settings()
+            .iter()
+            .any(|setting| settings.contains(setting))
+    }
+
     /// Returns the settings that the operation replaces.
-    pub(crate) fn list_settings(&self) -> Vec<Setting> {
+    fn list_settings(&self) -> Vec<Setting> {
         let list_symbol_settings = |symbol| vec![Setting::TickSize(symbol), Setting::Band(symbol)];
         match *self {
             Self::SetSchedule(_) => vec![Setting::Hours, Setting::TimeZone, Setting::Weekdays],

@@ -36,6 +36,11 @@ async fn dropped_arming_and_dropped_ending_leave_no_lease() {
 
     // The renewals' session is open after this, so the next call sends its request in its first poll.
     drop(arm_lease(&client, &session).await);
+    let ending = MarketOperation::EndSessionLease {
+        session: session.get_id(),
+        cancels_orders: false,
+    };
+    session.execute(&ending).await.unwrap();
     let mut arming = Box::pin(arm_lease(&client, &session));
     let mut context = std::task::Context::from_waker(std::task::Waker::noop());
     if let std::task::Poll::Ready(lease) = arming.as_mut().poll(&mut context) {
@@ -174,6 +179,68 @@ async fn ending_follows_the_earlier_orders_of_its_session_and_precedes_the_next_
             Ok(u64::from(!cancels_orders))
         );
     }
+}
+
+#[tokio::test]
+async fn ending_covers_the_orders_that_wait_for_the_window_and_does_not_wait_for_them() {
+    let fixture = Fixture::start(|_| {});
+    let client = connect_with_backlog(&fixture, 10_000);
+    let window = u64::from(client.get_cluster().get_limits().session_window);
+    for (id, cancels_orders) in [(7, true), (8, false)] {
+        let session = client
+            .open_session(SessionId(id), Acknowledgement::OnDelivery)
+            .await
+            .unwrap();
+        let submit_orders =
+            || Vec::from_iter((0..=window).map(|id| session.submit(&create_order(id)).unwrap()));
+        // Orders from before the arming need no lease.
+        let earlier_requests = cancels_orders.then(submit_orders);
+        let lease = arm_lease(&client, &session).await;
+        let requests = earlier_requests.unwrap_or_else(submit_orders);
+        lease.end(cancels_orders).await.unwrap();
+
+        let mut last_result = None;
+        for pending in requests {
+            last_result = Some(
+                pending
+                    .await
+                    .and_then(|response| response.get_order_result()),
+            );
+        }
+        assert_eq!(
+            last_result.unwrap().err(),
+            cancels_orders.then_some(Rejection::Expired.into())
+        );
+    }
+}
+
+#[tokio::test]
+async fn dropped_arming_keeps_the_deadline_of_an_earlier_holder() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    drop(arm_lease(&client, &session).await);
+    session.execute(&create_order(1)).await.unwrap();
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    drop(
+        Box::pin(arm_lease(&client, &session))
+            .as_mut()
+            .poll(&mut context),
+    );
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    // A later lease with the minimum timeout shows when a shortened one would have lapsed.
+    let other_session = client
+        .open_session(SessionId(1234), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    drop(
+        client
+            .arm_cancel_on_disconnect(other_session.get_id(), Duration::ZERO)
+            .await
+            .unwrap(),
+    );
+    wait_for_lease_state(&other_session, false).await;
+    assert_eq!(session.cancel_orders(None, None).await, Ok(1));
 }
 
 #[tokio::test]

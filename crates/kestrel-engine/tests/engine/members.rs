@@ -13,7 +13,7 @@ use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::cluster::{Cluster, Limits, Member, REPLICA_COUNT_MAX};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, SecretKey, Signature, Signer};
-use kestrel_protocol::ids::{Epoch, ReplicaId, SessionId, View};
+use kestrel_protocol::ids::{Epoch, ReplicaId, RulesVersion, SessionId, View};
 use kestrel_protocol::membership::{
     CONFIGURATION_NUMBER_MAX, CONFIGURATION_PROOF_BYTES_MAX, ChainError, ConfigurationProof,
     MEMBER_ADDRESSES_BYTES_MAX, MemberAddresses, MemberEntry, Membership,
@@ -392,6 +392,27 @@ fn change_discards_the_pending_approvals_about_the_state_that_it_replaces() {
 }
 
 #[test]
+fn upgrade_discards_the_pending_approvals_about_a_member_that_has_changed() {
+    let mut fixture = Fixture::create(
+        create_cluster(Limits::default()),
+        BatchKind::Requests(RulesVersion::V3),
+    );
+    let changes =
+        [0, 1].map(|firm| create_change(firm, create_usable_key(3), create_usable_key(4)));
+    for change in changes {
+        approve_as_firm(&mut fixture, 1, change);
+    }
+    approve_as_quorum(&mut fixture, create_replacement(), None);
+    start_view(&mut fixture, View::from_configuration(1));
+
+    let results = changes.map(|change| approve_as_firm(&mut fixture, 2, change));
+    assert_eq!(
+        results,
+        [create_pending(0, &[2]), create_pending(0, &[1, 2])]
+    );
+}
+
+#[test]
 fn reinstatement_cannot_activate_a_firm_key_that_is_being_replaced() {
     let mut fixture = Fixture::new(Limits::default());
     let reinstatement = QuorumChange::Reinstate(get_firm_client(0));
@@ -432,6 +453,33 @@ fn suspension_that_would_leave_no_quorum_of_firm_keys_is_refused() {
     assert_eq!(
         approve_as_quorum(&mut fixture, suspension, None),
         AdminResult::Applied
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: no quorum of firm keys remains")]
+fn known_issue_cluster_with_too_many_earlier_suspensions_approves_nothing() {
+    let mut fixture = Fixture::create(
+        create_cluster(Limits::default()),
+        BatchKind::Requests(RulesVersion::V3),
+    );
+    for firm in [0, 1].map(ReplicaId) {
+        assert_eq!(
+            approve_as_quorum(&mut fixture, QuorumChange::SuspendFirm(firm), None),
+            AdminResult::Applied
+        );
+    }
+    fixture.kind = BatchKind::PROPOSED;
+    let results = [2, 3].map(|firm| {
+        approve_as_firm(
+            &mut fixture,
+            firm,
+            QuorumChange::Reinstate(get_firm_client(1)),
+        )
+    });
+    assert!(
+        results.contains(&AdminResult::Applied),
+        "known issue: no quorum of firm keys remains"
     );
 }
 

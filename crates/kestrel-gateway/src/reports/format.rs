@@ -124,6 +124,17 @@ impl ExecutionId {
 }
 
 impl OrderStatus {
+    pub fn from_quantities(order: &TaggedOrder) -> Self {
+        match (
+            order.state.open_quantity.0,
+            order.state.cumulative_quantity.0,
+        ) {
+            (0, 0) => Self::Canceled,
+            (0, _) => Self::Filled,
+            _ => Self::Open,
+        }
+    }
+
     pub fn from_cause(cause: &CancelCause) -> Self {
         match cause {
             CancelCause::Unsolicited(CancelReason::Expired) => Self::Expired,
@@ -326,10 +337,7 @@ pub fn format_order_change(
 ) -> Fields {
     let order = change.get_order().expect("the change has a report");
     let order_id = order.annotation.order_id;
-    let status = match order.state.open_quantity.0 {
-        0 => OrderStatus::Filled,
-        _ => OrderStatus::Open,
-    };
+    let status = OrderStatus::from_quantities(order);
     let mut report = ExecutionReport::from_order(order, status, time);
     report.execution_id = ExecutionId::Outcome(position);
     let mut route_tag = FixTag::from_tag(&order.annotation.tag);

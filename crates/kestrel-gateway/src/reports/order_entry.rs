@@ -26,10 +26,7 @@ pub struct OrderEntry {
 impl OrderEntry {
     /// Returns the entry of an order that rests, or that has no open quantity left.
     pub fn from_order(order: TaggedOrder) -> Self {
-        let status = match order.state.open_quantity.0 {
-            0 => OrderStatus::Filled,
-            _ => OrderStatus::Open,
-        };
+        let status = OrderStatus::from_quantities(&order);
         Self {
             order,
             status,

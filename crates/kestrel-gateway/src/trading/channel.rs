@@ -490,9 +490,6 @@ impl Channel {
         if !is_mass_cancel {
             position.last_key = Some(key);
         }
-        if let Operation::New(order) = &mut request.operation {
-            order.needs_lease = self.disconnect.is_required;
-        }
         if let Operation::Replace(replacement) = request.operation
             && let tag = FixTag::from_tag(&request.tag)
             && tag.get_account().is_empty()

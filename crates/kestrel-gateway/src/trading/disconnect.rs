@@ -35,7 +35,9 @@ impl Channel {
         let state = &mut self.disconnect;
         let connection = Some((store.logon_count, store.is_logged_on));
         // Another program may have a session that is not configured, so its first check waits for a configuration.
-        let is_foreign = self.config.is_none() && state.connection.is_none();
+        let has_protected_requests = state.may_have_lease && store.count_rows(Table::Requests) > 0;
+        let is_foreign =
+            self.config.is_none() && state.connection.is_none() && !has_protected_requests;
         if !self.is_verified || is_foreign || state.connection == connection {
             return;
         }
@@ -69,7 +71,11 @@ impl Channel {
         is_armed: Option<bool>,
     ) -> Option<MarketOperation> {
         let (state, session) = (&self.disconnect, store.id);
-        if !state.may_have_lease || is_armed == Some(state.is_required) || !self.opener.is_open() {
+        if !state.may_have_lease
+            || state.connection.is_none()
+            || is_armed == Some(state.is_required)
+            || !self.opener.is_open()
+        {
             return None;
         }
         if state.is_required {

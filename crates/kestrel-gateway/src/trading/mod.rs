@@ -185,6 +185,7 @@ impl<L: ClusterLink> Application for Trading<L> {
             config: channel.config.as_ref().expect("the trader has logged on"),
             term_position,
             refusal: channel.refusal,
+            needs_lease: channel.disconnect.is_required,
             now,
         };
 

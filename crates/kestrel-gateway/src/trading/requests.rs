@@ -47,6 +47,8 @@ pub struct Request<'a> {
     /// Why the cluster refuses the session, if it does.
     pub refusal: Option<SessionError>,
     pub venue_day: VenueDay,
+    /// The connection has cancel on disconnect.
+    pub needs_lease: bool,
     pub now: Timestamp,
 }
 
@@ -413,6 +415,7 @@ fn parse_new_order(request: &Request<'_>, id: ClientOrderId) -> Result<PendingRe
     let prevention = request.config.self_trade_prevention;
     let order = NewOrder {
         self_trade_prevention: prevention.unwrap_or(SelfTradePrevention::Off),
+        needs_lease: request.needs_lease,
         ..parse_order(request.message, id)?
     };
     let mut pending = PendingRequest {

@@ -153,6 +153,16 @@ fn replace_to_the_filled_quantity_or_less_leaves_nothing_open() {
 }
 
 #[test]
+fn replace_of_an_unfilled_order_to_zero_reports_it_as_canceled() {
+    let mut world = start_with_order(0);
+    send_replace(&mut world, "Y", "X", 0);
+    world.expect_message("150=5|39=4|11=Y|14=0|151=0");
+    world
+        .send_message("H 11=Y|54=1")
+        .expect_message("150=I|39=4");
+}
+
+#[test]
 fn replaces_may_follow_each_other_at_once() {
     let mut world = start_with_order(1000);
     send_replace(&mut world, "Y", "X", 8000);

@@ -160,6 +160,26 @@ fn session_that_returns_after_a_restart_loses_the_orders_of_the_dead_process() {
 }
 
 #[test]
+fn restart_without_a_session_leaves_none_of_its_resting_or_pending_orders() {
+    for downtime in [Duration::ZERO, LAPSE_DURATION] {
+        let mut world = start_with_cancel_on_disconnect();
+        world.get_cluster().delayed_session = Some(get_session_id(ALPHA));
+        world
+            .send_message(&format!("D 11=pending|{BUY}|38=1"))
+            .expect_silence();
+        world.kill_gateway(0);
+        world.get_cluster().drop_submissions();
+        world.get_cluster().delayed_session = None;
+        world.run_for(downtime);
+
+        world.hosts[0].config.sessions.remove(ALPHA);
+        world.start_gateway(0).unwrap();
+        world.run_for(LAPSE_DURATION);
+        expect_order_count(&mut world, 1);
+    }
+}
+
+#[test]
 fn lease_of_a_dead_process_cancels_no_order_of_an_unprotected_connection() {
     let mut world = start_with_cancel_on_disconnect();
     world.kill_gateway(0);

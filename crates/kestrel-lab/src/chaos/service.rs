@@ -79,6 +79,7 @@ pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
         &directory,
         &config,
         std::sync::Arc::new(|| {}),
+        |_| Ok(std::time::Duration::ZERO),
     )?
     .run(|| None)?)
 }

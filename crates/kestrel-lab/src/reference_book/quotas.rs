@@ -216,6 +216,13 @@ impl ReferenceBook {
     pub(super) fn adopt_rules(&mut self, rules_version: RulesVersion) {
         if rules_version > self.rules_version {
             self.rules_version = rules_version;
+            if rules_version >= RulesVersion::V4 {
+                for key in Vec::from_iter(self.venue.expiring_orders.values().copied()) {
+                    let mut order = self.remove_order(key).expect("the order rests");
+                    order.expiry_rank.0 = Some(key.client);
+                    self.insert_order(order);
+                }
+            }
             self.changed_symbols.extend(self.markets.keys());
             self.free_symbols();
         }

@@ -9,7 +9,7 @@ use super::ReferenceBook;
 impl ReferenceBook {
     /// Returns the reason with which the sender's role refuses an order.
     fn find_restriction(&self, context: &Context) -> Option<RejectReason> {
-        if context.rules_version < RulesVersion::V4 || context.authority != Authority::Client {
+        if context.rules_version < RulesVersion::V4 || context.authority == Authority::Quorum {
             None
         } else if context.client == ClientId::from_firm(context.firm) {
             Some(RejectReason::FirmKey)
@@ -18,7 +18,8 @@ impl ReferenceBook {
                 .venue
                 .drop_copies
                 .contains(&(context.firm, context.client));
-            is_drop_copy.then_some(RejectReason::ReadOnly)
+            (is_drop_copy && context.authority == Authority::Client)
+                .then_some(RejectReason::ReadOnly)
         }
     }
 
@@ -30,7 +31,10 @@ impl ReferenceBook {
         use Operation::{Cancel, GetDepth, GetOrder, ListOrders, MassCancel};
         match (self.find_restriction(context), operation) {
             (None, _) | (_, GetOrder(_) | ListOrders { .. } | GetDepth { .. }) => Ok(()),
-            (Some(RejectReason::FirmKey), Cancel { .. } | MassCancel { .. }) => Ok(()),
+            (
+                Some(RejectReason::FirmKey),
+                Cancel { .. } | MassCancel { .. } | Operation::CancelClientOrders,
+            ) => Ok(()),
             (Some(reason), _) => Err(reason),
         }
     }

@@ -58,6 +58,7 @@ impl ReferenceBook {
             MarketOperation::EndSessionLease { .. }
             | MarketOperation::RenewSessionLease { .. }
             | MarketOperation::ExtendSessionLease { .. }
+            | MarketOperation::ArmSessionLease { .. }
             | MarketOperation::GetClient => true,
             _ => false,
         };
@@ -78,6 +79,11 @@ impl ReferenceBook {
         let venue = &mut self.venue;
         match (context.authority, operation) {
             (Authority::Quorum, _) => self.change_rules(context, operation, emit)?,
+            (Authority::Client, &MarketOperation::ArmSessionLease { session, .. })
+                if venue.lease_deadlines.contains_key(&(client, Some(session))) =>
+            {
+                return Ok(OperationResult::SessionLeaseExtended);
+            }
             (Authority::Client, &MarketOperation::ExtendSessionLease { session, .. })
                 if !venue.lease_deadlines.contains_key(&(client, Some(session))) =>
             {
@@ -90,6 +96,10 @@ impl ReferenceBook {
                     timeout_us,
                 }
                 | &MarketOperation::ExtendSessionLease {
+                    session,
+                    timeout_us,
+                }
+                | &MarketOperation::ArmSessionLease {
                     session,
                     timeout_us,
                 },

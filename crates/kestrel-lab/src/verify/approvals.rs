@@ -94,6 +94,16 @@ impl Approvals {
         }
     }
 
+    pub fn remove_member_changes(&mut self, firm: ReplicaId) {
+        for approvals in &mut self.pending {
+            approvals.retain(|subject, _| match subject {
+                Subject::Change(bytes) => !codec::decode::<QuorumChange>(bytes)
+                    .is_ok_and(|change| change.concerns_member(firm)),
+                Subject::Operation(_) => true,
+            });
+        }
+    }
+
     pub fn remove_firm(&mut self, firm: ReplicaId) {
         self.pending[firm.to_index()].clear();
     }

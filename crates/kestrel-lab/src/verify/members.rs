@@ -172,6 +172,16 @@ impl Registry {
         }
     }
 
+    pub fn discard_earlier_member_approvals(&mut self, cluster: &Cluster) {
+        for firm in cluster.iter_replicas() {
+            if self.members.entries[firm.to_index()].member
+                != cluster.genesis.members[firm.to_index()]
+            {
+                self.approvals.remove_member_changes(firm);
+            }
+        }
+    }
+
     /// Returns what the switch to rules version 4 changes in the book.
     pub fn list_upgrade_changes(&self) -> Vec<BookChange> {
         let mut changes = Vec::new();

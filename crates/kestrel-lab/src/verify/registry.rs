@@ -4,7 +4,7 @@
 //! firm that leaves megabytes of results unacknowledged reaches them.
 
 use foldhash::HashMap;
-use kestrel_book::Book;
+use kestrel_book::{ExtendedOperation, MarketOperation, Operation};
 use kestrel_protocol::cluster::{Cluster, Limits};
 
 use kestrel_engine::{RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
@@ -15,7 +15,7 @@ use kestrel_protocol::ids::{
 };
 use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas, Resource, UNLIMITED};
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
-use kestrel_protocol::state_machine::{Context, StateMachine};
+use kestrel_protocol::state_machine::Context;
 
 use super::approvals::Approvals;
 use super::members::Members;
@@ -300,7 +300,28 @@ fn decide_admission(
         return RequestDecision::Deferred;
     }
 
-    let is_cancellation = |bytes| Book::is_cancellation(bytes, context.rules_version);
+    let is_cancellation = |bytes| match kestrel_book::Request::decode(bytes, context.rules_version)
+    {
+        Some(kestrel_book::Request::Extended(ref extended))
+            if let ExtendedOperation::Market(operation) = &**extended =>
+        {
+            matches!(
+                operation,
+                MarketOperation::ArmSessionLease { .. }
+                    | MarketOperation::RenewSessionLease { .. }
+                    | MarketOperation::ExtendSessionLease { .. }
+                    | MarketOperation::EndSessionLease { .. }
+                    | MarketOperation::SetKillSwitch {
+                        is_engaged: true,
+                        ..
+                    }
+            )
+        }
+        request => matches!(
+            request.and_then(|request| request.get_operation()),
+            Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
+        ),
+    };
     let is_exempt = is_reserved_session(context)
         || request.action == Action::Void
         || matches!(request.action, Action::Execute(bytes) if is_cancellation(bytes));

@@ -246,11 +246,13 @@ fn parse_operation(table: &TableReader<impl BufRead>) -> anyhow::Result<Operatio
                 .parse_optional(SYMBOL)?
                 .map(|CsvSymbol(symbol)| symbol),
             side: table.parse_optional(SIDE)?,
+            // A cursor of the exporting book is unknown to another one, so that page starts at the oldest order.
             start: parse_id(
                 table,
                 ORIGINAL_CLIENT_ORDER_ID,
                 ORIGINAL_CLIENT_ORDER_ID_TEXT,
-            )?,
+            )?
+            .filter(|start| start.0.wrapping_sub(kestrel_book::FIRST_CURSOR.0) > u32::MAX.into()),
         },
         _ => Operation::Replace(Replacement {
             client_order_id,

@@ -122,7 +122,38 @@ fn firm_key_and_drop_copy_can_neither_trade_nor_use_controls() {
             None
         );
     }
+    let context = Context {
+        client: ClientId::from_firm(ReplicaId(0)),
+        authority: FIRM,
+        ..create_context(0, None)
+    };
+    let request =
+        Request::Extended(ExtendedOperation::Market(MarketOperation::SetDropCopy(true)).into());
+    assert_eq!(
+        venue.books.execute_in_context(&context, &request).0,
+        OperationResult::Rejected(FirmKey)
+    );
     assert!(venue.books.write_snapshot() == snapshot);
+}
+
+#[test]
+fn change_of_the_default_supersedes_a_symbols_rules_that_may_have_copied_it() {
+    let symbol = "A".parse().unwrap();
+    let create_change = |symbol| {
+        MarketOperation::ChangeRules(RuleChange::SymbolRules {
+            symbol,
+            tick_size: None,
+            band_basis_points: Some(200),
+        })
+        .encode()
+    };
+    let all_values = MarketOperation::SetSymbolRules {
+        symbol,
+        rules: Some(SymbolRules::STANDARD),
+    };
+    let is_superseded = [all_values.encode(), create_change(Some(symbol))]
+        .map(|pending| Book::supersedes(&create_change(None), &pending, RulesVersion::V4));
+    assert_eq!(is_superseded, [true, false]);
 }
 
 #[test]
@@ -257,6 +288,28 @@ fn expired_orders_fill_no_limit_behind_the_backlog_of_another_firm() {
         });
         assert_eq!(results, [Err(reason), Ok(0)], "{resource}");
     }
+}
+
+#[test]
+fn expired_orders_from_before_the_upgrade_fill_no_limit() {
+    let mut venue =
+        Venue::create_with_version(MarketRules::default(), Mode::Final, RulesVersion::V3);
+    venue
+        .books
+        .set_quota(CLIENT_HOLDER, Resource::RestingOrders, 10);
+    venue.rest_sells(4, 1200, TimeInForce::Gtc);
+    rest_expiring_orders(&mut venue, 0, 10);
+    venue.rules_version = RulesVersion::V4;
+    venue.control(
+        4,
+        Authority::Client,
+        MarketOperation::SetKillSwitch {
+            session: None,
+            is_engaged: true,
+        },
+    );
+    venue.advance_time(1);
+    assert_eq!(venue.enter(0, create_order(99, Side::Sell, 1)), Ok(0));
 }
 
 #[test]
@@ -476,4 +529,50 @@ fn known_issue_stored_time_zone_with_a_misleading_sign_stays_in_force() {
     venue.set_time("2027-01-11T10:00:00+09:00");
     let status = venue.books.book.get_market_status().unwrap();
     assert!(status.is_open, "known issue: UTC+9 counts westward");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a fok order may be throttled")]
+fn known_issue_fok_order_with_a_fill_quota_of_four_may_be_throttled() {
+    let mut venue = Venue::create_default();
+    venue
+        .books
+        .set_quota(CLIENT_HOLDER, Resource::FillsPerOrder, 4);
+    venue.rest_sells(4, 50, TimeInForce::Gtc);
+    let order = NewOrder {
+        time_in_force: TimeInForce::Fok,
+        ..create_order(0, Side::Buy, 50)
+    };
+    let class = venue.books.book.classify_work(
+        &create_context(0, None),
+        &codec::encode(&Operation::New(order)),
+    );
+    assert!(
+        class == WorkClass::Ordinary,
+        "known issue: a fok order may be throttled"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: expired orders fill symbols_max")]
+fn known_issue_symbol_of_expired_orders_counts_toward_symbols_max() {
+    let mut venue = Venue::create_default();
+    venue.books = Books::new(
+        BookConfiguration {
+            symbols_max: 1,
+            ..BookConfiguration::default()
+        },
+        Mode::Final,
+    );
+    venue.advance_time(0);
+    rest_expiring_orders(&mut venue, 0, 100);
+    venue.advance_time(1);
+    let order = NewOrder {
+        symbol: "B".parse().unwrap(),
+        ..create_order(0, Side::Buy, 1)
+    };
+    assert!(
+        venue.enter(4, order) != Err(TooManySymbols),
+        "known issue: expired orders fill symbols_max"
+    );
 }

@@ -70,6 +70,12 @@ impl QuorumChange {
         }
     }
 
+    /// Returns whether it changes the member `firm` or the status of its key.
+    pub fn concerns_member(&self, firm: ReplicaId) -> bool {
+        matches!(*self, Self::SetMember { firm: member, .. } if member == firm)
+            || self.changes_firm_status(firm)
+    }
+
     /// Returns whether it suspends or reinstates the key of `firm`.
     pub fn changes_firm_status(&self, firm: ReplicaId) -> bool {
         let key = ClientId::from_firm(firm);

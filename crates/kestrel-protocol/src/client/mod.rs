@@ -267,6 +267,17 @@ impl Client {
         self.sessions.void(session, number);
     }
 
+    /// Calls `rewrite` with the operation and the options of each request from `first` on that has never been sent.
+    pub fn rewrite_unsent_requests(
+        &mut self,
+        session: SessionId,
+        first: RequestNumber,
+        rewrite: impl Fn(&mut [u8], &mut RequestOptions),
+    ) {
+        self.sessions
+            .rewrite_unsent_requests(session, first, rewrite);
+    }
+
     /// Lets the replicas discard the session's results up to `through`, as far as they have been delivered.
     pub fn acknowledge(&mut self, session: SessionId, through: RequestNumber) {
         self.sessions.acknowledge(session, through);

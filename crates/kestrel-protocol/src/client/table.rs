@@ -10,7 +10,7 @@ use foldhash::HashMap;
 
 use super::flight::EnvelopeIndex;
 use super::session::{Entry, Phase, Session, Slot};
-use super::{Acknowledgement, Command, Path, Receipt, SubmitError};
+use super::{Acknowledgement, Command, Path, Receipt, RequestOptions, SubmitError};
 use crate::cluster::Limits;
 use crate::envelope::{ENVELOPE_BYTES_MAX, ENVELOPE_OVERHEAD_BYTES};
 use crate::ids::{Epoch, RequestNumber, SessionId};
@@ -221,6 +221,25 @@ impl SessionTable {
             slot.is_void = true;
             session.rewind_to(number.0);
             self.schedule_uncapped(index);
+        }
+    }
+
+    pub fn rewrite_unsent_requests(
+        &mut self,
+        id: SessionId,
+        first: RequestNumber,
+        rewrite: impl Fn(&mut [u8], &mut RequestOptions),
+    ) {
+        if let Some((_, session)) = self.find_open(id) {
+            let skipped_count = first.0.saturating_sub(session.first_number) as usize;
+            for slot in session
+                .slots
+                .iter_mut()
+                .skip(skipped_count)
+                .filter(|slot| slot.envelope == 0)
+            {
+                rewrite(&mut slot.operation, &mut slot.options);
+            }
         }
     }
 

@@ -50,7 +50,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .place_client()
             .apply()
     };
-    let server = Server::bind(gateway_config, &directory, &config, Arc::new(place_thread))?;
+    let server = Server::bind(
+        gateway_config,
+        &directory,
+        &config,
+        Arc::new(place_thread),
+        crate::peer_silence::read_peer_silence,
+    )?;
     run_server(server, &path, &reload_flag)
 }
 

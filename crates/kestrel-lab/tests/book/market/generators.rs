@@ -128,7 +128,7 @@ fn generate_version_4_request(random: &mut SmallRng) -> (Authority, Request) {
     let client_order_id = ClientOrderId(random.gen_range(0..64));
     let cursor = ClientOrderId(FIRST_CURSOR.0 + random.gen_range(0..40));
     let start = random.gen_bool(0.5).then_some(cursor);
-    let operation = match random.gen_range(0..8) {
+    let operation = match random.gen_range(0..9) {
         0 => ExtendedOperation::ListPage { session, start },
         1 => ExtendedOperation::ListPageStarts { session, start },
         2 => {
@@ -154,6 +154,10 @@ fn generate_version_4_request(random: &mut SmallRng) -> (Authority, Request) {
             let operation = ExtendedOperation::Market(MarketOperation::ChangeRules(change));
             return (Authority::Quorum, Request::Extended(operation.into()));
         }
+        6 => ExtendedOperation::Market(MarketOperation::ArmSessionLease {
+            session,
+            timeout_us: 0,
+        }),
         _ => {
             let order = NewOrder {
                 needs_lease: true,
