@@ -215,6 +215,8 @@ fn succeed_revoked_key(
         }
         session.skip_unrecorded_reservation();
         if has_later_term {
+            // The standby may have begun a day, which the next reset must not begin again.
+            session.counters.decisions.sequence_day = None;
             session.declare_state_lost();
         }
         if has_later_term || session.may_lack_records() {

@@ -171,6 +171,16 @@ impl SessionStore {
                 self.counters.decisions.claim_position = known.claim_position;
             }
         }
+        // The revisions of a moved state and of a standby that has started before it are unrelated.
+        let counters = &mut self.counters;
+        if (note.decisions.sequence_day.zip(known.sequence_day))
+            .is_some_and(|(day, known_day)| day.is_after(known_day))
+        {
+            counters.decisions.sequence_day = note.decisions.sequence_day;
+            counters.decisions.day_reset_time =
+                known.day_reset_time.max(note.decisions.day_reset_time);
+            counters.day_start_position = counters.day_start_position.max(note.day_start_position);
+        }
         self.skip_numbers(note.reserved_outgoing);
         if !note.may_lack_refusals(control_epoch) {
             return;

@@ -8,10 +8,10 @@ use kestrel_gateway::HistoryLimits;
 use kestrel_protocol::state_machine::Authority;
 
 use crate::day::create_schedule;
-use crate::failover::restore_copy_after;
+use crate::failover::{NEW_CLIENT, restore_copy_after};
 use crate::recovery::{BUY, CONFIRMATION_DURATION, lose_directory, restart_gateway};
 use crate::resends::{NEXT_DAY, expect_unknown_outcome, start_with_filled_order};
-use crate::world::{ALPHA, BETA, World, get_session_id};
+use crate::world::{ALPHA, BETA, CLIENT, World, get_session_id};
 
 pub const SHORT_HISTORY: HistoryLimits = HistoryLimits {
     retired_names_max: 10,
@@ -265,4 +265,31 @@ fn known_issue_later_opening_frees_names_if_no_gateway_has_seen_the_first() {
         answer.get_value(103) == Some("6"),
         "known issue: the ClOrdID is accepted again"
     );
+}
+
+#[test]
+fn moved_state_does_not_begin_a_day_that_another_gateway_has_begun() {
+    for standby_client in [NEW_CLIENT, CLIENT] {
+        let (mut world, _) = start_with_filled_order();
+        // The directory has more decisions than the standby's note.
+        (0..10).for_each(|_| world.log_on(ALPHA, true));
+        world.kill_gateway(0);
+        if standby_client == NEW_CLIENT {
+            world.get_cluster().revoke_client(CLIENT);
+        }
+        world.set_wall_time(NEXT_DAY);
+        world.hosts[1].config.client = standby_client;
+        world.start_gateway(1).unwrap();
+        assert!(world.try_log_on(ALPHA, 1, true));
+        world.traders[ALPHA].inbox.clear();
+        fill_order(&mut world, "today", 1);
+        world.kill_gateway(1);
+
+        world.get_cluster().revoke_client(CLIENT);
+        world.hosts[0].config.client = NEW_CLIENT;
+        world.start_gateway(0).unwrap();
+        world.log_on(ALPHA, true);
+        world.traders[ALPHA].inbox.clear();
+        world.send_message("H 11=today|54=1").expect_message("39=2");
+    }
 }
