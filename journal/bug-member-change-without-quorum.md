@@ -1,20 +1,17 @@
-# A change of a member stalled a cluster with two other replicas down
+# A change of a member can stall the cluster (open)
 
 **Found by.** A model that reviewed the journal's open points.
 
-**How it showed.** In the simulator, a replacement that was approved while two other replicas were down stopped all answers until
-one returned.
+**How it showed.** In the simulator, a replacement that was approved while two other replicas were down or fenced stopped all
+answers.
 
-**Cause.** The replaced member's signature completed the proof of the new configuration, which the remaining members could not
-start. Only the approving command checked their number.
+**Cause.** The new member is fenced, so more than `f` replicas do not vote. Only the approving command checks their number.
 
-**Fix.** The replaced member does not sign. The proof then shows a quorum of the others, and until it exists the old configuration
-keeps serving.
+**Fix.** None.
 
-**Test.** `change_of_a_member_waits_until_a_quorum_of_the_others_votes`.
+**Test.** `known_issue_change_of_a_member_beside_fenced_replicas_stalls_the_cluster`.
 
-**Cost.** The old replica key stays a member until that quorum exists.
-
-**Other attempts and limits.** Fenced replicas still sign, so a change can still leave more than `f` replicas fenced or down,
-where no progress is promised. Excluding them was tried. A fenced replica cannot rejoin while an approval is pending (rule M4), so
-with two changes in a row the second never happened, and a seed failed.
+**Other attempts and limits.** The replaced member did not sign the new configuration, so that its proof showed a quorum of the
+others. The old configuration then kept serving while two replicas were down. It was undone, because two liars could withhold that
+proof, and so block every later change (rule M1), their own eviction included. No replica can tell them from replicas that are
+down. Excluding the signatures of fenced replicas failed too: they cannot rejoin while an approval is pending (rule M4).

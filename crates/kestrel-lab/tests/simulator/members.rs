@@ -330,25 +330,6 @@ fn startup_answer_of_an_evicted_key_does_not_count_toward_a_rejoin() -> CheckRes
     world.heal_and_check()
 }
 
-/// Without the old member, and with the new one fenced, the others would be no quorum.
-#[test]
-fn change_of_a_member_waits_until_a_quorum_of_the_others_votes() -> CheckResult {
-    let mut configuration = Configuration::new(7);
-    configuration.replacements = vec![ReplicaId(6)];
-    let world = &mut World::start(configuration)?;
-    for node in [4, 5] {
-        world.crash_node(node, Crash::Kill)?;
-    }
-    world.approve_replacement();
-    world.run_for(to_duration(1000))?;
-    complete_requests(world, 3)?;
-    assert_eq!(world.get_cluster().get_configuration_number(), 0);
-
-    world.start_node(4)?;
-    wait_for_member(world, 1)?;
-    world.heal_and_check()
-}
-
 #[test]
 #[should_panic(expected = "known issue: the change of a member has stalled the cluster")]
 fn known_issue_change_of_a_member_beside_fenced_replicas_stalls_the_cluster() {

@@ -23,23 +23,18 @@ impl Node {
         let approved = &self.consensus.get_final_configuration().membership;
         if approved.number == cluster.get_configuration_number() + 1 {
             let membership = approved.clone();
-            // The configuration needs a quorum of the remaining members to start. Until they have signed, the current
-            // one keeps serving.
-            let remains_member = membership.get_replica_key(self.identity.id)
-                == Some(&self.identity.key.get_public_key());
-            if remains_member
-                && self
-                    .handover
-                    .own_vote
-                    .is_none_or(|vote| vote.body.number != membership.number)
+            if self
+                .handover
+                .own_vote
+                .is_none_or(|vote| vote.body.number != membership.number)
             {
                 self.handover.own_vote = Some(self.identity.sign(membership.to_vote()));
                 self.send_configuration_vote();
             }
 
-            let expected = membership.to_vote();
+            let expected = self.handover.own_vote.map(|vote| vote.body);
             let cluster = &self.identity.cluster;
-            let is_expected = |vote: &ConfigurationVote| *vote == expected;
+            let is_expected = |vote: &ConfigurationVote| Some(*vote) == expected;
             let votes = &mut self.handover.votes;
             if let Some(votes) = votes.take_quorum(cluster, self.identity.id, is_expected) {
                 // It fails only if this replica's own key is not the one in the configuration, and a peer then sends the proof.
