@@ -1,5 +1,6 @@
 //! Liars that keep lying can neither stop the service nor lead it for most of the time (docs/protocol.md, "Progress").
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -249,6 +250,42 @@ fn primary_that_censors_behind_a_full_window_and_busy_executors_is_replaced() {
             }
             assert!(world.get_view() > view);
             assert!(world.get_count(Counter::Suspected(Suspicion::Censorship)) > 0);
+            Ok(())
+        },
+    );
+}
+
+/// Each proposal arrives just before the backup would fetch, and the others advance about twice as fast.
+#[test]
+fn backup_fetches_although_the_primary_keeps_sending_it_old_proposals() {
+    run_configured_scenario(
+        |configuration| configuration.limits = Default::default(),
+        |world| {
+            let (liar, victim) = (world.get_primary(), get_backup(world, 1));
+            world.mark_faulty(liar);
+            world.set_interceptor(move |packet| match packet.payload {
+                Payload::Peer(PeerMessage::Proposal(_))
+                    if packet.target == Endpoint::Node(victim) =>
+                {
+                    Verdict::Hold
+                }
+                _ => Verdict::Deliver,
+            });
+            world.set_load(Some(Duration::from_micros(200)));
+            let mut proposals = VecDeque::new();
+            let mut certified_sequences = Vec::new();
+            for _ in 0..600 {
+                proposals.extend(world.take_held_packets());
+                if let Some(proposal) = proposals.pop_front() {
+                    world.inject_packet(proposal);
+                }
+                world.run_for(to_duration(2))?;
+                certified_sequences.push(get_running_status(world, liar).certified_sequence);
+            }
+            // The backup is less than 300 ms behind.
+            assert!(
+                get_running_status(world, victim).certified_sequence > certified_sequences[450]
+            );
             Ok(())
         },
     );

@@ -9,7 +9,9 @@ use super::{Rejection, Timing};
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::message::consensus::Rank;
 use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::relay::PerReplica;
 
 /// Unanswered fetches per peer whose answers are still accepted.
 const UNANSWERED_COUNT_MAX: u8 = 4;
@@ -37,6 +39,9 @@ pub(super) struct Fetcher {
     fetch_at: Option<Duration>,
     /// The voted sequence when `fetch_at` was set. Progress past it means that no fetch is needed yet.
     voted_sequence: Sequence,
+    /// A certificate that `f + 1` peers have claimed, and when. It is replaced once this replica holds one as high.
+    claimed_rank: Rank,
+    claimed_at: Duration,
     /// Fetches since the latest [`Self::suspend`].
     fetch_count: usize,
     /// The peer that was asked last, and whether its answer is outstanding.
@@ -93,6 +98,19 @@ impl Fetcher {
         self.is_outstanding = false;
     }
 
+    /// Returns for how long this replica has lacked a certificate that a correct peer holds.
+    fn update_lag(&mut self, observation: Observation<'_>, fault_limit: u32) -> Duration {
+        if observation.consensus.get_certified().get_rank() >= self.claimed_rank {
+            let peers = observation.peers.iter_others();
+            let mut ranks: PerReplica<_> = peers
+                .map(|(_, peer)| peer.heartbeat.certificate_rank)
+                .collect();
+            ranks.sort_unstable_by(|left, right| right.cmp(left));
+            (self.claimed_rank, self.claimed_at) = (ranks[fault_limit as usize], observation.now);
+        }
+        observation.now - self.claimed_at
+    }
+
     pub fn poll(
         &mut self,
         observation: Observation<'_>,
@@ -105,6 +123,7 @@ impl Fetcher {
             consensus,
             peers,
         } = observation;
+        let lag = self.update_lag(observation, conditions.fault_limit);
         let missing_points = consensus.find_missing_points();
         let is_any_peer_useful = !missing_points.is_empty() || consensus.has_unheld_quorum();
         let sources = peers.iter_others().filter(|(_, peer)| {
@@ -122,7 +141,9 @@ impl Fetcher {
         let voted_sequence = consensus.get_tip().sequence;
         let has_progressed =
             std::mem::replace(&mut self.voted_sequence, voted_sequence) != voted_sequence;
-        if self.fetch_at.is_none() || (has_progressed && !self.is_outstanding) {
+        // A lying primary can pace that progress.
+        let is_keeping_up = has_progressed && lag < timing.progress_timeout;
+        if self.fetch_at.is_none() || (is_keeping_up && !self.is_outstanding) {
             // In a running view the batch is usually still on its way from the primary.
             let delay = if consensus.is_active() {
                 timing.fetch_delay + peers.get_round_trip()
