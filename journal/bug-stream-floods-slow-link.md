@@ -8,7 +8,7 @@
 previous one was still in transit.
 A renewal also acknowledged pages that only other replicas had delivered, which a first fix missed.
 
-**Fix.** After it ends a replica's subscription, the subscriber sends a `GetRange`, and subscribes there again only after the
+**Fix.** After it ends a replica's subscription, the subscriber sends a `Drain`, and subscribes there again only after the
 answer, which follows all earlier pages.
 It acknowledges to each replica only what that replica has delivered.
 

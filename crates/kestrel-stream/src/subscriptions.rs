@@ -145,6 +145,9 @@ impl Subscriptions {
                 self.remove_subscription(key);
                 self.queue_response(key, request.link, StreamResponse::Revoked);
             }
+            StreamRequest::Drain { number } => {
+                self.queue_response(key, request.link, StreamResponse::Drained { number })
+            }
             StreamRequest::GetRange(topic) => {
                 let partition_index = history
                     .partition_map

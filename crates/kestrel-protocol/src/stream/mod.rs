@@ -178,6 +178,8 @@ pub enum StreamRequest {
     },
     /// Ends the subscription, unless a request after `number` has renewed it.
     Unsubscribe { number: u64 },
+    /// Asks for [`StreamResponse::Drained`].
+    Drain { number: u64 },
 }
 
 /// The content of `ToClient::Stream`, after a [`SubscriptionId`].
@@ -198,4 +200,8 @@ pub enum StreamResponse {
     TooManySubscriptions,
     /// The client's firm has revoked its key, or the client may not read the events of [`Topic::Predecessor`].
     Revoked,
+    /// It follows every page that the replica has sent before the request `number`.
+    Drained {
+        number: u64,
+    },
 }

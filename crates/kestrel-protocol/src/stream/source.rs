@@ -74,11 +74,11 @@ pub(super) struct Source {
     unanswered_count: u32,
     /// The request that ends the subscription of a standby is due.
     needs_unsubscribe: bool,
-    /// Pages of an ended subscription may be in transit until the replica answers the `GetRange` that follows it. No new
+    /// Pages of an ended subscription may be in transit until the replica answers the `Drain` that follows it. No new
     /// subscription begins before that, so a slow link holds at most one window of each replica.
     is_draining: bool,
-    /// Answers to repetitions of that `GetRange` which may still precede the pages of the next subscription.
-    stale_range_count: u32,
+    /// The number of the latest `Subscribe`.
+    subscribe_number: u64,
     /// The replica has a new key, which has had no request yet. So a response can only be a queued one of the evicted key.
     is_replaced: bool,
 }
@@ -122,7 +122,7 @@ impl Source {
                 is_replaced: self.is_replaced,
                 needs_unsubscribe: detail.is_none() || self.needs_unsubscribe,
                 is_draining: detail.is_none() || self.is_draining,
-                stale_range_count: self.stale_range_count,
+                subscribe_number: self.subscribe_number,
                 ..Self::default()
             };
         }
@@ -183,20 +183,12 @@ impl Source {
 
     /// `cursor` is the subscriber's, once its start is known.
     pub fn handle_response(&mut self, response: StreamResponse, cursor: Option<Cursor>) {
-        if !matches!(response, StreamResponse::Range { .. }) {
-            self.stale_range_count = 0;
-        }
         match (response, cursor) {
             _ if self.is_replaced => return,
-            (StreamResponse::Range { .. }, _) if self.stale_range_count > 0 => {
-                self.stale_range_count -= 1;
-                return;
-            }
-            (StreamResponse::Range { .. }, Some(_))
-                if self.is_draining && !self.needs_unsubscribe =>
+            (StreamResponse::Drained { number }, _)
+                if self.is_draining && number > self.subscribe_number =>
             {
                 self.is_draining = false;
-                self.stale_range_count = self.unanswered_count.saturating_sub(1);
                 if self.detail.is_some() {
                     self.expedite_request();
                 }
@@ -333,16 +325,21 @@ impl Source {
                 self.expedite_request();
                 self.create_unsubscribe()
             }
-            (None, _) | (_, None) => StreamRequest::GetRange(topic),
-            _ if self.is_draining => StreamRequest::GetRange(topic),
-            (Some(cursor), Some(detail)) => StreamRequest::Subscribe {
+            (Some(_), _) if self.is_draining => StreamRequest::Drain {
                 number: self.request_number,
-                topic,
-                // Pages in transit stay unacknowledged, even if other replicas have delivered their events.
-                cursor: cursor.min(self.end.max(*self.attempt_start.get_or_insert(cursor))),
-                attempt: self.attempt,
-                detail,
             },
+            (None, _) | (_, None) => StreamRequest::GetRange(topic),
+            (Some(cursor), Some(detail)) => {
+                self.subscribe_number = self.request_number;
+                StreamRequest::Subscribe {
+                    number: self.request_number,
+                    topic,
+                    // Pages in transit stay unacknowledged, even if other replicas have delivered their events.
+                    cursor: cursor.min(self.end.max(*self.attempt_start.get_or_insert(cursor))),
+                    attempt: self.attempt,
+                    detail,
+                }
+            }
         }
     }
 

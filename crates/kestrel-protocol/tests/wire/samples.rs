@@ -474,6 +474,7 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
             detail: Detail::Digests,
         },
         StreamRequest::Unsubscribe { number: 4 },
+        StreamRequest::Drain { number: 5 },
     ];
     let stream_responses = [
         StreamResponse::Range { first: start, end },
@@ -504,6 +505,7 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
         StreamResponse::Gap { start, end },
         StreamResponse::TooManySubscriptions,
         StreamResponse::Revoked,
+        StreamResponse::Drained { number: 5 },
     ];
     let to_relay = [
         ToRelay::Forward {

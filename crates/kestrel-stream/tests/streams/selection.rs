@@ -51,7 +51,11 @@ struct Outcome {
     has_reported_stall: bool,
 }
 
-fn create_range() -> StreamResponse {
+/// Answers a `GetRange` or a `Drain`.
+fn create_answer(request: StreamRequest) -> StreamResponse {
+    if let StreamRequest::Drain { number } = request {
+        return StreamResponse::Drained { number };
+    }
     StreamResponse::Range {
         first: Cursor::GENESIS,
         end: Cursor::GENESIS,
@@ -152,10 +156,12 @@ impl Scenario {
                         })
                     }
                     StreamRequest::Unsubscribe { .. } => None,
-                    StreamRequest::GetRange(_) => {
+                    request @ (StreamRequest::GetRange(_) | StreamRequest::Drain { .. }) => {
                         let index = replica.to_index();
-                        responses_in_flight
-                            .insert((time_ms + 1 + self.delays_ms[index], index), create_range());
+                        responses_in_flight.insert(
+                            (time_ms + 1 + self.delays_ms[index], index),
+                            create_answer(request),
+                        );
                         *subscription
                     }
                 };
@@ -294,7 +300,9 @@ fn slow_link_holds_at_most_one_window_of_each_replica() {
                         (start..end).map(|sequence| (replica, create_page(attempt, sequence))),
                     );
                 }
-                (_, StreamRequest::GetRange(_)) => link.push_back((replica, create_range())),
+                (_, request @ (StreamRequest::GetRange(_) | StreamRequest::Drain { .. })) => {
+                    link.push_back((replica, create_answer(request)))
+                }
                 (_, StreamRequest::Unsubscribe { .. }) => {}
             }
         });
@@ -309,4 +317,41 @@ fn slow_link_holds_at_most_one_window_of_each_replica() {
         );
     }
     assert!(subscriber.get_cursor() > Some(get_cursor(100)));
+}
+
+#[test]
+fn requests_lost_in_one_outage_do_not_delay_the_subscription_after_the_next() {
+    const RETURN_TIME_MS: u64 = 90_000;
+    let mut subscriber = Fixture::new(create_small_options())
+        .create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
+    let mut has_answered = [false; 7];
+    let mut is_subscribed = [false; 7];
+
+    for time_ms in (0..RETURN_TIME_MS + 2_000).step_by(10) {
+        let now = Duration::from_millis(time_ms);
+        let mut responses = Vec::new();
+        subscriber.poll_update(now).unwrap();
+        subscriber.send_requests(now, |replica, request| {
+            let index = replica.to_index();
+            // After 60 s, each link is up for one answer.
+            if time_ms >= RETURN_TIME_MS || time_ms >= 60_000 && !has_answered[index] {
+                has_answered[index] = true;
+                let (SubscriptionId(_), request) = codec::decode(&request).unwrap();
+                match request {
+                    request @ (StreamRequest::GetRange(_) | StreamRequest::Drain { .. }) => {
+                        responses.push((replica, create_answer(request)))
+                    }
+                    StreamRequest::Subscribe { .. } => {
+                        is_subscribed[index] = time_ms >= RETURN_TIME_MS
+                    }
+                    _ => {}
+                }
+            }
+        });
+        for (replica, response) in responses {
+            subscriber.handle_response(replica, &codec::encode(&(subscriber.get_id(), response)));
+        }
+    }
+
+    assert!(is_subscribed.iter().filter(|flag| **flag).count() >= 3);
 }
