@@ -188,7 +188,7 @@ impl Driver {
     }
 
     /// Unlike [`Self::get_client`], it does not schedule a round for the client.
-    pub(crate) fn inspect_client(&self, index: usize) -> &Client {
+    pub fn inspect_client(&self, index: usize) -> &Client {
         &self.slots[index].connection.client
     }
 

@@ -37,6 +37,8 @@ pub struct DriverLink {
     driver: Driver,
     labels: LabelCipher,
     label_cache: LabelCache,
+    /// The next update, while it waits for the label key of a new firm key.
+    encrypted_update: Option<kestrel_client::Update>,
     /// A request was not sent, because its labels cannot be encrypted. The next poll fails with it.
     label_error: Option<LabelError>,
     cluster: Arc<Cluster>,
@@ -131,6 +133,7 @@ impl DriverLink {
             driver,
             labels,
             label_cache: LabelCache::default(),
+            encrypted_update: None,
             label_error: None,
             cluster,
             start_time: Instant::now(),
@@ -256,6 +259,7 @@ impl DriverLink {
         let previous = self.subscriber.take();
         self.subscriber = self.replace_subscriber(previous, topic, start);
         self.topic = topic;
+        self.encrypted_update = None;
         self.has_reported_start = false;
         self.has_buffered_update = true;
     }
@@ -283,6 +287,32 @@ impl DriverLink {
         }
     }
 
+    /// Reports `update`, or keeps it in `encrypted_update` if its reports would lack their labels.
+    fn report_update(&mut self, update: kestrel_client::Update) {
+        let is_outdated = self
+            .driver
+            .inspect_client(CLIENT_INDEX)
+            .is_configuration_outdated();
+        let mut decrypt_tag = create_decrypter(&self.labels, &mut self.label_cache);
+        let events = update.events.iter().map(|event| {
+            let mut decoded: kestrel_book::Event = event.decode().expect("f + 1 replicas sent it");
+            let mut needs_key = false;
+            visit_event_tags(&mut decoded.kind, &mut |tag| {
+                decrypt_tag(tag);
+                needs_key |= kestrel_labels::find_encrypting_client(tag).is_some()
+                    && self.labels.get_keyring().needs_later_key(tag, is_outdated);
+            });
+            (!needs_key).then_some((event.cursor, decoded))
+        });
+        match events.collect() {
+            Some(events) => self.events.push(LinkEvent::Events {
+                events,
+                cursor: update.cursor,
+            }),
+            None => (self.encrypted_update, self.has_buffered_update) = (Some(update), false),
+        }
+    }
+
     /// Takes at most one update, so that a long replay does not delay the traders' input.
     fn read_update(&mut self) -> Result<(), GatewayError> {
         let now = self.get_time();
@@ -297,23 +327,14 @@ impl DriverLink {
             self.events.push(LinkEvent::Events { events, cursor });
         }
 
-        let result = subscriber.poll_update(now);
+        let result = match self.encrypted_update.take() {
+            Some(update) => Ok(Some(update)),
+            None => subscriber.poll_update(now),
+        };
         self.has_buffered_update = matches!(result, Ok(Some(_)));
         match result {
             Ok(None) => {}
-            Ok(Some(update)) => {
-                let decrypt_tag = &mut create_decrypter(&self.labels, &mut self.label_cache);
-                let events = update.events.iter().map(|event| {
-                    let mut decoded: kestrel_book::Event =
-                        event.decode().expect("f + 1 replicas sent it");
-                    visit_event_tags(&mut decoded.kind, decrypt_tag);
-                    (event.cursor, decoded)
-                });
-                self.events.push(LinkEvent::Events {
-                    events: events.collect(),
-                    cursor: update.cursor,
-                });
-            }
+            Ok(Some(update)) => self.report_update(update),
             Err(StreamError::Expired { resume, .. }) => {
                 self.subscribe_to_topic(self.topic, Some(Start::At(resume)));
                 self.events.push(LinkEvent::Gap { resume });

@@ -23,6 +23,8 @@ struct ClientKeys {
     keys: Vec<LabelKey>,
     load_time: Instant,
     configuration_number: u64,
+    /// One of `keys` is for the firm's key in that configuration.
+    has_latest_key: bool,
 }
 
 impl ClientKeys {
@@ -79,6 +81,20 @@ impl LabelKeyring {
             .is_some_and(|entry| entry.keys.is_empty())
     }
 
+    /// Returns whether `tag`, which [`Self::decrypt_tag`] has just left encrypted, may be for a later firm key than the
+    /// loaded keys of its client.
+    pub fn needs_later_key(&self, tag: &ClientTag, is_configuration_outdated: bool) -> bool {
+        let clients = self.clients.read().expect("no holder panics");
+        let entry = find_encrypting_client(tag).and_then(|client| clients.get(&client));
+        entry
+            .filter(|entry| !entry.keys.is_empty())
+            .is_some_and(|entry| {
+                is_configuration_outdated
+                    || !entry.has_latest_key
+                    || entry.configuration_number < self.cluster.get_configuration_number()
+            })
+    }
+
     fn find_plain_tag(&self, client: ClientId, tag: &ClientTag) -> Option<ClientTag> {
         if let Some(keys) = self.clients.read().expect("no holder panics").get(&client) {
             let plain = keys.decrypt_tag(tag);
@@ -128,7 +144,14 @@ impl LabelKeyring {
                     .extend(secret.map(|secret| (firm_key, secret)));
             }
         }
+        let firm_keys = cluster
+            .find_firm(client)
+            .map(|firm| list_firm_keys(cluster, firm));
         ClientKeys {
+            has_latest_key: firm_keys
+                .unwrap_or_default()
+                .first()
+                .is_some_and(|key| found.secrets.contains_key(key)),
             keys: found.secrets.values().map(LabelKey::new).collect(),
             load_time: Instant::now(),
             configuration_number,

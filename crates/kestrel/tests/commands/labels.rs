@@ -10,7 +10,7 @@ use kestrel_book::{
 use kestrel_client::{Acknowledgement, ClientId, NotSent, SessionId, Start, Topic};
 use kestrel_config::{find_free_ports, load_key_file};
 
-use crate::fixture::{Fixture, Process, assert_contains};
+use crate::fixture::{Fixture, Process, assert_contains, wait_until};
 use crate::gateway::socket_trader::SocketTrader;
 use crate::gateway::start_gateway;
 
@@ -333,4 +333,33 @@ async fn labels_too_long_to_encrypt_are_refused_before_they_get_a_number() {
         );
     }
     pending.unwrap().await.unwrap().get_order_result().unwrap();
+}
+
+#[tokio::test]
+async fn drop_copy_waits_for_the_label_keys_of_a_new_firm_key() {
+    let fixture = start_venue();
+    fixture.run(&format!("firm drop-copy {DROP_COPY} --dir firm --firm 0"));
+    distribute_file(&fixture, "labels", "firm", &DROP_COPY.to_string());
+    let (_copy_gateway, mut copy) = start_trader(&fixture, DROP_COPY, "drop_copy = true", 1);
+    distribute_file(&fixture, "cluster.toml", ".", "new");
+    distribute_file(&fixture, "labels", "firm", "new");
+    let address = &fixture.load_config().replica_addresses[0];
+    fixture.run(&format!("keys firm --dir new --id 0 --address {address}"));
+    for firm in 1..4 {
+        fixture.run(&format!(
+            "firm approve member new/public/firm-0.toml --firm {firm} --timeout 90"
+        ));
+    }
+    wait_until("the configuration changes", || {
+        fixture.collect_output("status");
+        fixture.load_config().cluster.get_configuration_number() == 1
+    });
+
+    send_order(&fixture, 1, Side::Buy, "SECRET-BANK").await;
+    // The drop copy reads the order meanwhile.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    fixture.run("keys labels --dir new");
+    distribute_file(&fixture, "labels", "new", &DROP_COPY.to_string());
+
+    copy.expect_message("150=0|11=SECRET-P|1=SECRET-BANK");
 }
