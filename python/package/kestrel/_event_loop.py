@@ -2,7 +2,10 @@
 
 import asyncio
 import itertools
-from typing import TypeVar
+from collections.abc import Callable
+from contextvars import Context, copy_context
+from functools import partial
+from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _native
@@ -10,20 +13,37 @@ from . import _native
 _T = TypeVar("_T")
 
 
+class _Wakeup(asyncio.Future[None]):
+    """A future that can resume its task even if an exception inside `call_soon` has lost the scheduled callback."""
+
+    task_callback: Callable[[Any], object] | None = None
+    """The task clears it when it resumes."""
+
+    def add_done_callback(self, callback: Callable[[Any], object], /, *, context: Context | None = None) -> None:
+        self.task_callback = partial((copy_context() if context is None else context).run, callback)
+        super().add_done_callback(_Wakeup.resume_task)
+
+    def resume_task(self) -> None:
+        if self.task_callback is not None:
+            self.task_callback(self)
+
+
 class _Waiters:
     """The waiting calls of one event loop."""
 
     def __init__(self) -> None:
         self.notifier = _native.Notifier()
-        self.futures: dict[int, asyncio.Future[None]] = {}
+        self.futures: dict[int, _Wakeup] = {}
 
     def wake_calls(self) -> None:
         # If a signal handler interrupts this, the notifier stays readable, and the event loop calls it again.
         tokens = self.notifier.list_tokens()
         for token in tokens:
             future = self.futures.get(token)
-            if future is not None and not future.done():
-                future.set_result(None)
+            if future is not None:
+                if not future.done():
+                    future.set_result(None)
+                future.resume_task()
         self.notifier.remove_tokens(len(tokens))
 
 
@@ -43,10 +63,12 @@ async def await_call(call: _native.Call[_T]) -> _T:
     try:
         call.set_notifier(waiters.notifier, token)
         while (output := call.ready_output) is None:
+            future = _Wakeup(loop=loop)
             try:
-                waiters.futures[token] = future = loop.create_future()
+                waiters.futures[token] = future
                 await future
             finally:
+                future.task_callback = None
                 waiters.futures.pop(token, None)
         # No function may be called from here on: a signal handler could run after it, and `output` would be lost.
         return output[0]

@@ -1,0 +1,12 @@
+# An exception inside `call_soon` leaves a task unscheduled
+
+**Found by** a model that tested interruptions of the Python client.
+
+**Symptom.** After a signal handler had raised while the library woke a task, that task never ran again.
+
+**Cause.** `Future.set_result` marks the future as done, and then loses its callback if `call_soon` raises.
+
+**Fix.** A subclass of `Future` keeps the task's callback. The notifier's reader calls it directly, and runs again until that has
+succeeded. An earlier guess, that this needs private fields of asyncio, was wrong.
+
+**Test.** `test_exception_inside_call_soon_leaves_the_task_scheduled`.
