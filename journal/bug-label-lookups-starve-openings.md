@@ -6,9 +6,9 @@
 
 **Cause.** Each lookup opened and closed a session, which raises the epoch that a new session must name.
 
-**Fix.** The reader session stays open until its session or the client closes. Accepting a range of epochs would let an `Open` be
+**Fix.** The reader session stays open while it is in use. Accepting a range of epochs would let an `Open` be
 replayed.
 
 **Test.** `label_lookups_close_no_session`.
 
-**Cost.** The reader counts against the quota of sessions, and stays after a crash until its id is used again.
+**Cost.** The reader counts against the quota of sessions, and an application's own closings [still have the effect](bug-closings-starve-opening.md).

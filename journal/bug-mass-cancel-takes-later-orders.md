@@ -12,5 +12,9 @@ them. One unbounded request would stall the book, and pages in another session w
 
 **Test.** `dropped_mass_cancel_takes_neither_later_orders_nor_their_numbers`.
 
-**Cost.** Up to a quarter of `session_window` in requests without an effect, after a timeout only. Pages beyond that, over a
-million orders by default, still follow later requests.
+**Cost.** Up to a quarter of `session_window` in requests without an effect, after a timeout only. If that is too few, the session
+[refuses later orders](bug-mass-cancel-retries-fill-window.md) meanwhile.
+
+**Open.** The pages beyond the reservation still take numbers that `get_next_number` has announced
+(`known_issue_unreserved_pages_leave_the_announced_number`). Reserving for every call was built, and hung the session: the count of
+pages is unknown in an outage, and the window is finite.

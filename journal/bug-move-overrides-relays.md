@@ -11,3 +11,5 @@
 **Test.** `relays_of_the_cluster_file_take_precedence_over_those_of_a_move`.
 
 **Cost.** A firm whose relays move must edit the `cluster.toml` of its clients.
+A client cannot tell the two cases apart: in both, its file lists one relay and the configuration another. Using both relays would
+keep one whose key has leaked.

@@ -218,10 +218,16 @@ impl Session {
     }
 
     fn set_kill_switch(&self, is_engaged: bool, covers_client: bool) -> Call {
-        self.create_query(ExtendedOperation::Market(MarketOperation::SetKillSwitch {
+        let operation = MarketOperation::SetKillSwitch {
             session: (!covers_client).then(|| self.session.get_id()),
             is_engaged,
-        }))
+        };
+        let (session, timeout) = (self.session.clone(), self.request_timeout);
+        let future = async move {
+            let mut pending = session.submit(&operation)?.discard_on_drop();
+            pending.wait(timeout).await?.get_book_result()
+        };
+        self.timers.create_call(future, convert_value)
     }
 
     fn close(&self) -> Call {

@@ -1,6 +1,7 @@
 import os
 import signal
 import threading
+from datetime import timedelta
 from pathlib import Path
 
 import kestrel
@@ -149,3 +150,19 @@ def test_requests_execute_once_through_the_loss_of_two_replicas(
     positions = [pending.wait().position for pending in requests]
     assert positions == sorted(set(positions))
     assert session.get_depth(symbol).bids[0].order_count == 2000
+
+
+def test_explicit_session_keeps_the_result_of_a_kill_switch(cluster: Cluster, session_id: int) -> None:
+    with kestrel.connect(cluster.directory, 0, request_timeout=TIMEOUT_SECONDS) as client:
+        session = client.open_session(session_id, acknowledgement="explicit")
+        number = session.get_next_number()
+        session.set_kill_switch(True)
+        session.set_kill_switch(False)
+        session.get_market_status()
+
+    with kestrel.connect(cluster.directory, 0, request_timeout=TIMEOUT_SECONDS) as successor:
+        assert successor.open_session(session_id).get_recovered()[0].number == number
+
+
+def test_longest_expiry_is_accepted(session: Session, symbol: str) -> None:
+    assert session.execute(NewOrder(symbol, "buy", 1, 1), expiry=timedelta.max).reject_reason is None

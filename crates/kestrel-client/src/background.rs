@@ -408,6 +408,12 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         );
     }
     for session in dispatcher.sessions.values() {
+        if session.recovered.get().is_none() {
+            // `Driver::close` would continue the opening.
+            driver
+                .get_client(0)
+                .abandon_session(session.id, &mut NoEffects);
+        }
         end_locally(session, driver.get_sent_count(0));
         if session.lock_results().is_reader {
             _ = driver.get_client(0).close_session(session.id);

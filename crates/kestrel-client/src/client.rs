@@ -50,6 +50,8 @@ struct Handle {
     addresses: Vec<RemoteAddress>,
     mailbox: Arc<Mailbox>,
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
+    /// The id of the latest reader.
+    reader_id: Mutex<Option<SessionId>>,
     leases: LeaseTable,
     tasks: TaskThread,
     is_running: watch::Receiver<()>,
@@ -103,6 +105,7 @@ impl Client {
             addresses,
             mailbox,
             sessions: Mutex::default(),
+            reader_id: Mutex::default(),
             leases: LeaseTable::default(),
             tasks: TaskThread::new(is_running.clone()),
             is_running,
@@ -112,6 +115,13 @@ impl Client {
     pub(crate) fn lock_sessions(&self) -> MutexGuard<'_, HashMap<SessionId, Arc<SharedSession>>> {
         self.0
             .sessions
+            .lock()
+            .expect("no holder of the lock panics")
+    }
+
+    pub(crate) fn lock_reader_id(&self) -> MutexGuard<'_, Option<SessionId>> {
+        self.0
+            .reader_id
             .lock()
             .expect("no holder of the lock panics")
     }
@@ -210,7 +220,7 @@ impl Client {
         &self.0.tasks
     }
 
-    pub(crate) fn get_mailbox(&self) -> &Mailbox {
+    pub(crate) fn get_mailbox(&self) -> &Arc<Mailbox> {
         &self.0.mailbox
     }
 }

@@ -13,6 +13,7 @@ use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::crypto::generate_random;
 use kestrel_protocol::ids::Position;
 
+use crate::paging::PagedRead;
 use crate::{
     Cursor, Error, EventStream, Response, Session, Start, StreamError, StreamEvent, Topic,
 };
@@ -48,11 +49,11 @@ pub struct DepthFeed {
 impl DepthFeed {
     /// Reads the whole depth of `symbol` in `session`. Afterwards the levels are exactly those at [`Self::get_position`].
     pub async fn join(session: &Session, symbol: Symbol) -> Result<Self, DepthError> {
-        let session = &session.prepare_paged_read().await?;
+        let mut read = PagedRead::new(session);
         let client = &session.client;
         let stream = client.subscribe(Topic::PublicState, Start::Latest).await?;
-        let levels = read_pages(session, symbol).await?;
-        let (position, cursor) = locate_marker(session).await?;
+        let levels = read_pages(&mut read, symbol).await?;
+        let (position, cursor) = locate_marker(&mut read).await?;
 
         let mut feed = Self {
             symbol,
@@ -151,12 +152,12 @@ async fn read_events(
 }
 
 async fn read_pages(
-    session: &Session,
+    read: &mut PagedRead<'_>,
     symbol: Symbol,
 ) -> Result<[BTreeMap<Price, DepthLevel>; 2], DepthError> {
     let mut lister = DepthLister::new(symbol, usize::MAX);
     loop {
-        let responses = session.execute_queries(&lister.list_operations()).await?;
+        let responses = read.execute_queries(&lister.list_operations()).await?;
         let results = responses.iter().map(Response::get_book_result);
         let depth = lister
             .handle_results(results.collect::<Result<_, _>>()?)
@@ -169,16 +170,16 @@ async fn read_pages(
 }
 
 /// Returns the position and the cursor of a new marker. All topics share one order of cursors.
-async fn locate_marker(session: &Session) -> Result<(Position, Cursor), DepthError> {
+async fn locate_marker(read: &mut PagedRead<'_>) -> Result<(Position, Cursor), DepthError> {
+    let session = read.session;
     let mut stream = session
         .client
         .subscribe(Topic::Private, Start::Latest)
         .await?;
     let value = generate_random();
 
-    session
-        .execute_query(&ExtendedOperation::Mark(value))
-        .await?
+    read.execute_queries(&[ExtendedOperation::Mark(value)])
+        .await?[0]
         .get_book_result()?;
 
     loop {

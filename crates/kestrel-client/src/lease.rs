@@ -136,7 +136,7 @@ impl LeaseTable {
 }
 
 /// Returns no bytes for an administrative operation.
-fn encode_book_operation<T: Operation>(operation: &T) -> Vec<u8> {
+pub(crate) fn encode_book_operation<T: Operation>(operation: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
     if !T::IS_ADMINISTRATIVE {
         operation.encode_into(&mut bytes);

@@ -1,9 +1,11 @@
 //! A mass cancel, which takes one request of its session per page.
 //!
 //! Once its caller has stopped waiting, the session's later requests must follow the last page, and still get their
-//! numbers at once. So the remaining pages reserve numbers, and the unused ones complete without an effect.
+//! numbers at once. So the remaining pages reserve numbers, and the unused ones complete without an effect. If too
+//! few are available, the session refuses new orders and replaces until the last page has completed.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use tokio::sync::watch;
 use crate::labels::{DeferredOperation, DeferredRequest};
 use crate::{Error, Pending, Rejection, RequestNumber, Session, UnknownCause};
 
-/// The reserved numbers take at most one part in this many of `session_window`. Further pages follow later requests.
+/// Numbers are reserved only in the first of this many parts of the session's window, which bounds their sum.
 const WINDOW_DIVISOR: u32 = 4;
 /// Delay before a page that a limit has refused is sent again.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -27,6 +29,8 @@ struct MassCancel {
     side: Option<Side>,
     /// The requests of the reserved numbers. It is `None` once the mass cancel has ended.
     reserved: Mutex<Option<VecDeque<Pending>>>,
+    /// It counts toward `Results::unreserved_mass_cancel_count`. The session's lock guards it.
+    is_unreserved: AtomicBool,
 }
 
 /// Reserves the numbers when the caller stops waiting.
@@ -62,7 +66,16 @@ impl MassCancel {
 
         // Each resting order has taken a number. Twice its pages leave room for a restart.
         let page_count = 2 * (results.get_next_number().0 / MASS_CANCEL_ORDERS_MAX as u64);
-        for _ in 0..page_count.min((limits.session_window / WINDOW_DIVISOR).into()) {
+        let end = results.get_window_end(
+            limits.session_window / WINDOW_DIVISOR,
+            session.shared.acknowledgement,
+        );
+        let available_count = end.0.saturating_sub(results.get_next_number().0);
+        if available_count < page_count {
+            self.is_unreserved.store(true, Ordering::Relaxed);
+            results.unreserved_mass_cancel_count += 1;
+        }
+        for _ in 0..page_count.min(available_count) {
             let request = DeferredRequest {
                 number: results.get_next_number(),
                 operation: DeferredOperation::Reserved,
@@ -102,7 +115,13 @@ impl MassCancel {
         let mut start = None;
         loop {
             let is_first = pending.get_number() == first_number;
-            match pending.into_internal().await {
+            // The first page is the application's request, so an explicit session keeps its result.
+            let page = if is_first {
+                pending.discard_on_drop()
+            } else {
+                pending.into_internal()
+            };
+            match page.await {
                 Ok(response) => match response.decode()? {
                     OperationResult::MassCanceled {
                         canceled_count,
@@ -144,6 +163,8 @@ impl MassCancel {
             );
         }
         results.mass_cancel_count -= 1;
+        results.unreserved_mass_cancel_count -=
+            usize::from(self.is_unreserved.load(Ordering::Relaxed));
         session.close_if_idle(&mut results);
         drop(results);
 
@@ -198,6 +219,7 @@ impl Session {
             symbol,
             side,
             reserved: Mutex::new(Some(VecDeque::new())),
+            is_unreserved: false.into(),
         });
         let first_page = self.begin_mass_cancel(&mass_cancel.create_operation(None))?;
         let _guard = ReservationGuard(mass_cancel.clone());

@@ -137,7 +137,9 @@ impl Client {
                     .queue_task(Task::Confirm(shared.clone(), sender));
                 _ = receiver.await;
             }
-            if let Some(Err(error)) = shared.recovered.get() {
+            if let Some(Err(error)) = shared.recovered.get()
+                && !(error.is_session_limit() && self.close_reader().await)
+            {
                 return Err(error.clone());
             }
             if shared.lock_results().is_open() {

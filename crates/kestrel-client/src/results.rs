@@ -148,7 +148,9 @@ pub struct Results {
     pub may_have_sent_open: bool,
     /// The unfinished mass cancels, which a closing waits for.
     pub mass_cancel_count: usize,
-    /// The result of `Session::open_reader`.
+    /// Those of them whose pages can follow later requests.
+    pub unreserved_mass_cancel_count: usize,
+    /// The reader whose id derives from this session's, and which closes with it.
     pub reader: Option<Arc<SharedSession>>,
     pub is_reader: bool,
     pub is_closing: bool,
@@ -194,6 +196,11 @@ impl Results {
 
     pub fn get_next_number(&self) -> RequestNumber {
         RequestNumber(self.released_through + self.cells.len() as u64 + 1)
+    }
+
+    /// Returns the number of completed requests that are not acknowledged.
+    pub fn get_held_count(&self, acknowledgement: Acknowledgement) -> u64 {
+        self.completed_through + 1 - self.get_window_end(0, acknowledgement).0
     }
 
     pub fn is_open(&self) -> bool {

@@ -12,8 +12,10 @@ use kestrel_protocol::request::SessionError;
 
 use crate::background::Task;
 use crate::labels::{DeferredOperation, DeferredRequest};
+use crate::lease::encode_book_operation;
+use crate::protected_orders::is_order_entry;
 use crate::results::{Claim, Ending, Results, SharedSession};
-use crate::{Client, Error, Operation, RawOperation, Rejection, Response};
+use crate::{Client, Error, NotSent, Operation, RawOperation, Rejection, Response};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
 ///
@@ -130,6 +132,11 @@ impl Session {
             .get_leases()
             .check_submission(self.get_id(), operation)?;
         let results = self.lock_open_results()?;
+        if results.unreserved_mass_cancel_count > 0
+            && is_order_entry(&encode_book_operation(operation))
+        {
+            return Err(NotSent::MassCancelUnfinished.into());
+        }
         self.client
             .get_mailbox()
             .check_backlog(results.deferred.len())?;
@@ -301,8 +308,12 @@ impl Session {
         let previous = results.get_released_through();
         let output = update(&mut results);
         let through = results.get_released_through();
+        let acknowledgement = match self.shared.acknowledgement {
+            Acknowledgement::OnDelivery => (through > previous).then_some(through),
+            Acknowledgement::Explicit => results.acknowledge_internal_results(),
+        };
         drop(results);
-        if through > previous && self.shared.acknowledgement == Acknowledgement::OnDelivery {
+        if let Some(through) = acknowledgement {
             self.acknowledge(through);
         }
         output
@@ -356,6 +367,12 @@ impl Pending {
     /// Gives up the result, so that it is acknowledged when it arrives.
     pub fn discard(mut self) {
         self.claim_on_drop = Some(Claim::Released);
+    }
+
+    /// Gives a drop the effect of [`Self::discard`].
+    pub fn discard_on_drop(mut self) -> Self {
+        self.claim_on_drop = Some(Claim::Released);
+        self
     }
 
     /// Makes it a request of the library: its result is discarded on drop, and acknowledged with the earlier ones.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use kestrel_book::{OperationResult, Symbol};
 use kestrel_client::{
-    Acknowledgement, Client, DepthFeed, Endpoints, Error, Operation, Options, Pending,
+    Acknowledgement, Client, DepthFeed, Endpoints, Error, Operation, Options, RequestNumber,
     RequestOptions, Response, Session,
 };
 use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigError};
@@ -69,21 +69,29 @@ pub struct FirmArguments {
 
 impl ClientArguments {
     pub fn get_session_id(&self) -> SessionId {
-        SessionId(
-            self.session
-                .unwrap_or(DEFAULT_SESSION_BASE.wrapping_add(self.client)),
-        )
+        self.session
+            .map_or(self.get_default_session_id(), SessionId)
     }
 
-    /// Resumes the session. Its recovered results are acknowledged with the next one, or by `Session::release_recovered`.
+    fn get_default_session_id(&self) -> SessionId {
+        SessionId(DEFAULT_SESSION_BASE.wrapping_add(self.client))
+    }
+
+    /// Resumes the session. Its recovered results are acknowledged with the next one, or once they have been reported.
     pub fn connect(&self) -> anyhow::Result<Connection> {
         self.connect_session(self.get_session_id())
     }
 
-    /// Connects for reads, without any effect on the selected session.
+    /// Connects for reads. If a session limit refuses their session, it resumes the default one, and leaves its notes.
     pub fn connect_reader(&self) -> anyhow::Result<Connection> {
-        let connection = self.connect_session(READER_SESSION)?;
-        connection.session.release_recovered();
+        let mut connection = match self.connect_session(READER_SESSION) {
+            Err(error) if error.downcast_ref().is_some_and(Error::is_session_limit) => {
+                self.connect_session(self.get_default_session_id())?
+            }
+            result => result?,
+        };
+        connection.is_reader = true;
+        connection.handle_recovered_results(|_| connection.session.get_id() == READER_SESSION);
         Ok(connection)
     }
 
@@ -155,15 +163,38 @@ impl FirmArguments {
             &directory.get_firm_key_path(firm),
             self.common.timeout,
         )?;
-        connection.report_recovered_results()?;
+        connection.report_recovered_results();
         Ok(connection)
     }
 }
 
-/// Returns `None` for a request that has not executed.
+fn is_read_result(result: &OperationResult) -> bool {
+    use OperationResult::{
+        Client, Depth, Market, Order, Orders, Page, PageStarts, Sessions, Symbols,
+    };
+    matches!(
+        result,
+        Client(_)
+            | Depth(_)
+            | Market(_)
+            | Order(_)
+            | Orders { .. }
+            | Page { .. }
+            | PageStarts(_)
+            | Sessions { .. }
+            | Symbols { .. }
+    )
+}
+
+/// Returns `None` for a read, and for a request that has not executed.
 fn describe_recovered_result(response: &Response) -> Option<String> {
     if let Some(position) = response.position {
-        let result = describe_result(&response.decode().ok()?);
+        let result = describe_result(
+            &response
+                .decode()
+                .ok()
+                .filter(|result| !is_read_result(result))?,
+        );
         return Some(format!("completed at position {position}: {result}"));
     }
     Some(match response.decode().ok()? {
@@ -200,10 +231,13 @@ pub struct Connection {
     client: Client,
     runtime: tokio::runtime::Runtime,
     timeout: Duration,
+    is_reader: bool,
     /// Makes concurrent commands of one key run one after another, instead of shutting each other out.
     _key_lock: File,
     /// The latest completed request, which is not acknowledged before its result has been written.
-    latest_request: Cell<Option<Pending>>,
+    latest_number: Cell<RequestNumber>,
+    /// The user has not learned an earlier result. Acknowledgements are cumulative, so nothing is acknowledged.
+    has_unreported_result: Cell<bool>,
 }
 
 impl Connection {
@@ -239,7 +273,7 @@ impl Connection {
             options,
         )?;
         let session =
-            runtime.block_on(client.resume_session(session_id, Acknowledgement::OnDelivery));
+            runtime.block_on(client.resume_session(session_id, Acknowledgement::Explicit));
         // Whatever becomes of the opening, the command's own request has not been sent.
         let session = session.map_err(|error| match error {
             Error::OutcomeUnknown { cause, .. } => anyhow::Error::new(cause),
@@ -260,26 +294,32 @@ impl Connection {
             client,
             runtime,
             timeout,
+            is_reader: false,
             _key_lock: key_lock,
-            latest_request: Cell::new(None),
+            latest_number: Cell::new(RequestNumber(0)),
+            has_unreported_result: Cell::new(false),
         })
     }
 
     /// Prints a note for each result that an interrupted command did not deliver, and then acknowledges them.
-    pub fn report_recovered_results(&self) -> anyhow::Result<()> {
+    /// A note that cannot be written is left to the next command, so that a full log blocks no cancel.
+    pub fn report_recovered_results(&self) {
+        self.handle_recovered_results(|note| Destination::Notices.write_text(note).is_ok());
+    }
+
+    /// Acknowledges the recovered results up to the first for whose note `write_note` returns false.
+    fn handle_recovered_results(&self, write_note: impl Fn(String) -> bool) {
         for response in self.session.get_recovered() {
-            if let Some(description) = describe_recovered_result(response) {
-                let note = format!(
-                    "note: the earlier request {} {description}\n",
-                    response.number
-                );
-                Destination::Notices
-                    .write_text(note)
-                    .context("cannot write to standard error; nothing was sent")?;
+            let number = response.number;
+            if let Some(description) = describe_recovered_result(response)
+                && !write_note(format!(
+                    "note: the earlier request {number} {description}\n"
+                ))
+            {
+                return self.has_unreported_result.set(true);
             }
+            self.session.acknowledge(number);
         }
-        self.session.release_recovered();
-        Ok(())
     }
 
     /// Executes one operation. After [`Error::OutcomeUnknown`] it may still execute, until the session is resumed.
@@ -290,21 +330,26 @@ impl Connection {
     ) -> anyhow::Result<Response> {
         self.release_result();
         let mut pending = self.session.submit_with(operation, options)?;
-        let result = self.runtime.block_on(pending.peek_result(self.timeout));
+        let result = self.runtime.block_on(pending.wait(self.timeout));
         if let Err(error @ Error::OutcomeUnknown { .. }) = result {
+            self.has_unreported_result.set(true);
             return Err(anyhow::Error::new(error).context("do not resend the request before `kestrel order resume` or the session's next command has shown whether it executed"));
         }
-        self.latest_request.set(Some(pending));
-        if self.session.get_id() != READER_SESSION {
+        self.latest_number.set(pending.get_number());
+        if !self.is_reader {
             delivery::record_result();
         }
         Ok(result?)
     }
 
     fn release_result(&self) {
-        if let Some(pending) = self.latest_request.take() {
-            pending.discard();
+        if !self.has_unreported_result() {
+            self.session.acknowledge(self.latest_number.get());
         }
+    }
+
+    pub fn has_unreported_result(&self) -> bool {
+        self.has_unreported_result.get()
     }
 
     /// Sends the reads `operations` together, and returns their decoded results in order.

@@ -15,6 +15,7 @@ Expiry: TypeAlias = datetime | timedelta | None
 FilePath: TypeAlias = str | PathLike[str]
 
 DEFAULT_REQUEST_TIMEOUT = 10.0
+TIMESTAMP_MAX = (1 << 64) - 1
 
 
 def is_explicit(acknowledgement: Acknowledgement) -> bool:
@@ -28,7 +29,7 @@ def encode_expiry(expiry: Expiry) -> int | None:
     if expiry is None:
         return None
     if isinstance(expiry, timedelta):
-        return max(0, time.time_ns() // 1000 + expiry // MICROSECOND)
+        return min(max(0, time.time_ns() // 1000 + expiry // MICROSECOND), TIMESTAMP_MAX)
     if not isinstance(expiry, datetime):
         raise TypeError(f"expiry must be a datetime or a timedelta, not {expiry!r}")
     if expiry.utcoffset() is None:

@@ -1,11 +1,18 @@
 //! Openings, mass cancels and the library's own reads.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use kestrel_book::{ClientTag, MarketOperation, TaggedOperation};
-use kestrel_client::{Acknowledgement, Error, Options, Pending, Session, SessionId};
+use kestrel_book::{ClientTag, MarketOperation, Side, TaggedOperation};
+use kestrel_client::{
+    Acknowledgement, Client, ClientId, Endpoints, Error, Options, Pending, Rejection, Session,
+    SessionId,
+};
+use kestrel_protocol::admin::AdminOperation;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::quota::Resource;
 
 use crate::fixture::{Fixture, REPLICA_COUNT, TIMEOUT};
 use crate::{connect, create_order};
@@ -265,4 +272,214 @@ async fn closing_client_acknowledges_its_results_while_requests_are_unfinished()
         other.submit(&create_order(id)).unwrap().discard();
         client.close().await;
     }
+}
+
+async fn set_session_quota(fixture: &Fixture, value: u64) {
+    let firm = ReplicaId(0);
+    let key = fixture.directory.load_firm_key(&fixture.config, firm);
+    let client = Client::connect(
+        Endpoints::from_config(&fixture.config),
+        ClientId::from_firm(firm),
+        Arc::new(key.unwrap()),
+        create_options(TIMEOUT),
+    )
+    .unwrap();
+    let session = client.open_session(SESSION, Acknowledgement::OnDelivery);
+    let operation = AdminOperation::SetClientQuota {
+        client: ClientId(0),
+        resource: Resource::Sessions,
+        value,
+    };
+    session.await.unwrap().execute(&operation).await.unwrap();
+}
+
+/// A listing takes one request for every few of these orders.
+async fn enter_labeled_orders(session: &Session, order_count: u64) {
+    for id in 1..order_count {
+        submit_labeled_order(session, id, &format!("order-{id}")).discard();
+    }
+    session.execute(&create_order(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn opening_that_a_close_reports_as_not_sent_is_not_sent() {
+    let fixture = Fixture::start(|_| {});
+    for id in 0..10 {
+        let (_owner, session) = fixture.open_session().await;
+        let client = connect(&fixture, create_options(TIMEOUT));
+
+        let (result, ()) = tokio::join!(
+            client.open_session(SESSION, Acknowledgement::OnDelivery),
+            client.close()
+        );
+
+        if matches!(result, Err(Error::NotSent(_))) {
+            session.execute(&create_order(id)).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn listing_succeeds_at_a_full_session_quota() {
+    let fixture = Fixture::start(|_| {});
+    set_session_quota(&fixture, 1).await;
+    let (client, session) = fixture.open_session().await;
+    enter_labeled_orders(&session, 5_000).await;
+    client.close().await;
+    let client = connect(&fixture, create_options(TIMEOUT));
+    let session = client
+        .open_session(SESSION, Acknowledgement::Explicit)
+        .await
+        .unwrap();
+    session.execute(&create_order(5_000)).await.unwrap();
+
+    assert_eq!(session.list_orders(SESSION).await.unwrap().len(), 5_001);
+}
+
+#[tokio::test]
+async fn label_lookups_share_one_session_which_closes_for_an_opening() {
+    let fixture = Fixture::start(|_| {});
+    set_session_quota(&fixture, 4).await;
+    let client = connect(&fixture, create_options(TIMEOUT));
+
+    for id in 0..3 {
+        let session = client
+            .open_session(SessionId(id), Acknowledgement::OnDelivery)
+            .await
+            .unwrap();
+        submit_labeled_order(&session, 1, "bid").await.unwrap();
+        let result = submit_labeled_order(&session, 2, "bid").await;
+        assert_eq!(result, Err(Rejection::DuplicateClOrdId.into()));
+    }
+
+    client
+        .open_session(SessionId(3), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn idle_reader_frees_its_session_for_another_process() {
+    let fixture = Fixture::start(|_| {});
+    set_session_quota(&fixture, 2).await;
+    let (_client, session) = fixture.open_session().await;
+    submit_labeled_order(&session, 1, "bid").await.unwrap();
+    submit_labeled_order(&session, 2, "bid").await.unwrap_err();
+    let other = connect(&fixture, create_options(TIMEOUT));
+
+    let opening = async {
+        while other
+            .open_session(OTHER_SESSION, Acknowledgement::OnDelivery)
+            .await
+            .is_err()
+        {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+
+    tokio::time::timeout(2 * TIMEOUT, opening).await.unwrap();
+}
+
+#[tokio::test]
+async fn listing_finishes_behind_an_unreceived_result() {
+    let fixture = Fixture::start(|_| {});
+    let (_client, session) = fixture.open_session().await;
+    enter_labeled_orders(&session, 40_000).await;
+    let _pending = session.submit(&create_order(40_000)).unwrap();
+
+    assert_eq!(session.list_orders(SESSION).await.unwrap().len(), 40_001);
+}
+
+#[tokio::test]
+async fn listing_succeeds_after_another_process_has_used_the_reader() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    enter_labeled_orders(&session, 5_000).await;
+    client.close().await;
+    let clients = [(); 2].map(|()| connect(&fixture, create_options(TIMEOUT)));
+
+    for index in [0, 1, 0] {
+        let session = clients[index]
+            .open_session(SESSION, Acknowledgement::Explicit)
+            .await
+            .unwrap();
+        session.execute(&MarketOperation::GetMarket).await.unwrap();
+        assert_eq!(session.list_orders(SESSION).await.unwrap().len(), 5_000);
+        // A pending acknowledgement of the reader would detect the takeover.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Stops two replicas, and drops more mass cancels than can reserve their numbers.
+fn drop_mass_cancels_in_outage(fixture: &mut Fixture, session: &Session) {
+    fixture.servers[2..].fill_with(|| None);
+    for _ in 0..150 {
+        _ = pin!(session.cancel_orders(None, Some(Side::Sell)))
+            .poll(&mut Context::from_waker(Waker::noop()));
+    }
+    begin_and_drop_mass_cancel(session);
+}
+
+fn restart_replicas(fixture: &mut Fixture) {
+    for id in 2..REPLICA_COUNT {
+        fixture.servers[usize::from(id)] = Some(fixture.start_server(id, |_| {}).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn repeated_mass_cancels_neither_fill_the_window_nor_cancel_a_later_order() {
+    let mut fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    enter_orders(&session).await;
+    let _pending = session.submit(&create_order(ORDER_COUNT)).unwrap();
+    drop_mass_cancels_in_outage(&mut fixture, &session);
+    let order = create_order(ORDER_COUNT + 1);
+
+    assert!(matches!(session.submit(&order), Err(Error::NotSent(_))));
+    restart_replicas(&mut fixture);
+    while let Err(error) = session.execute(&order).await {
+        assert!(matches!(error, Error::NotSent(_)), "{error}");
+        session.execute(&MarketOperation::GetMarket).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    client.close().await;
+    let (_client, session) = fixture.open_session().await;
+    assert_eq!(session.list_orders(SESSION).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a page has taken the announced number")]
+async fn known_issue_unreserved_pages_leave_the_announced_number() {
+    let mut fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    enter_orders(&session).await;
+    drop_mass_cancels_in_outage(&mut fixture, &session);
+    let number = session.get_next_number();
+
+    restart_replicas(&mut fixture);
+    client.close().await;
+
+    assert_eq!(
+        session.get_next_number(),
+        number,
+        "known issue: a page has taken the announced number"
+    );
+}
+
+#[tokio::test]
+async fn explicit_session_keeps_the_result_of_a_mass_cancel() {
+    let fixture = Fixture::start(|_| {});
+    let client = connect(&fixture, create_options(TIMEOUT));
+    let session = client
+        .open_session(SESSION, Acknowledgement::Explicit)
+        .await
+        .unwrap();
+
+    session.cancel_orders(None, None).await.unwrap();
+    session.list_orders(SESSION).await.unwrap();
+
+    client.close().await;
+    let (_client, session) = fixture.open_session().await;
+    assert_eq!(session.get_recovered()[0].number.0, 1);
 }

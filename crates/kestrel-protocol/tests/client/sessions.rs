@@ -408,3 +408,57 @@ fn session_does_not_open_in_a_configuration_that_the_client_lacks() {
     assert_eq!(harness.output.failures, []);
     assert!(harness.client.is_configuration_outdated());
 }
+
+#[test]
+#[should_panic(expected = "known issue: closings of another process fail an opening")]
+fn known_issue_new_session_opens_while_a_faster_process_closes_sessions() {
+    let mut harness = Harness::start();
+    let mut other_client = harness.replace_client();
+    let id = SessionId(SESSION.0 + 1);
+    harness.client.open_session(id, Acknowledgement::OnDelivery);
+
+    for _ in 0..20 {
+        harness.advance(MILLISECOND);
+        let delayed = harness.take_envelopes();
+        std::mem::swap(&mut harness.client, &mut other_client);
+        harness.client.close_session(SESSION).unwrap();
+        harness.settle();
+        harness
+            .client
+            .open_session(SESSION, Acknowledgement::OnDelivery);
+        harness.settle();
+        std::mem::swap(&mut harness.client, &mut other_client);
+        if !delayed.is_empty() {
+            harness.complete(delayed);
+        }
+    }
+
+    assert!(
+        harness
+            .output
+            .opened
+            .iter()
+            .any(|(opened_id, _)| *opened_id == id),
+        "known issue: closings of another process fail an opening"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the first burst outlasts a view on a slow uplink")]
+fn known_issue_first_burst_fits_one_view_of_a_slow_uplink() {
+    /// 8 s at 200 kbit/s.
+    const VIEW_BYTES: usize = 200_000;
+    let mut harness = Harness::start();
+
+    harness.submit(4000);
+    harness.advance(1000 * MILLISECOND);
+
+    let submissions = harness.output.submissions.iter();
+    let sent_bytes: usize = submissions
+        .map(|(recipients, envelope)| recipients.get_count() * envelope.get_size())
+        .sum();
+    assert!(
+        sent_bytes <= VIEW_BYTES,
+        "known issue: the first burst outlasts a view on a slow uplink: {sent_bytes} bytes"
+    );
+}

@@ -163,7 +163,11 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::List(session) => list_orders(session.client, session.json),
         Command::Get { order_id, session } => print_order(session.client, order_id, session.json),
         Command::Resume(client) => {
-            let session = resume_session(&client)?.session.get_id();
+            let connection = resume_session(&client)?;
+            if connection.has_unreported_result() {
+                bail!("cannot write the notes of earlier requests to standard error");
+            }
+            let session = connection.session.get_id();
             print_line!("resumed session {session}; no earlier request of it can still execute")
         }
     }
@@ -172,7 +176,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 /// Resumes the session, and reports the results that an interrupted command did not receive.
 pub fn resume_session(arguments: &ClientArguments) -> anyhow::Result<Connection> {
     let connection = arguments.connect()?;
-    connection.report_recovered_results()?;
+    connection.report_recovered_results();
     Ok(connection)
 }
 

@@ -456,3 +456,48 @@ fn mass_cancel_without_a_match_succeeds_at_a_full_cache() {
         "canceled 0 orders",
     );
 }
+
+#[test]
+fn reads_work_at_a_full_session_quota_and_leave_the_note() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("firm set-quotas 0 sessions=1 --firm 0");
+    let mut order = fixture.create_command("order buy ACME 1 --price 1");
+    order.stdout(open_full_device()).output().unwrap();
+
+    for command in [
+        "order list",
+        "order get 1",
+        "book ACME",
+        "book ACME --snapshot",
+        "market",
+        "symbols",
+    ] {
+        fixture.run(command);
+    }
+
+    assert_contains(&fixture.run("order resume"), "note: the earlier request 1 ");
+}
+
+#[test]
+fn note_that_cannot_be_written_blocks_no_request_and_is_kept() {
+    let fixture = Fixture::create_cluster(4).start();
+
+    for command in [
+        "order buy ACME 1 --price 1",
+        "order mass-cancel",
+        "order resume",
+    ] {
+        let status = fixture
+            .create_command(command)
+            .stdout(open_full_device())
+            .stderr(open_full_device())
+            .status();
+        assert!(!status.unwrap().success(), "{command}");
+    }
+
+    assert!(!fixture.run("order list").contains("ACME"));
+    let notes = fixture.run("order resume");
+    assert_contains(&notes, "note: the earlier request 1 ");
+    assert_contains(&notes, "note: the earlier request 2 ");
+    assert!(!fixture.run("order resume").contains("note:"));
+}

@@ -1,0 +1,11 @@
+# A listing fails after a failback
+
+**Found by** a model that checked the client's fixes.
+
+**Symptom.** `list_orders` of a healthy session reported that the session was closed.
+
+**Cause.** Another process had opened and closed the reader, and the listing passed that failure on.
+
+**Fix.** A page whose reader has ended is repeated in a new one.
+
+**Test.** `listing_succeeds_after_another_process_has_used_the_reader`.
