@@ -6,7 +6,8 @@
 
 **Cause.** `Future.set_result` marks the future as done, and then loses its callback if `call_soon` raises.
 
-**Fix.** A subclass of `Future` keeps the task's callback. The notifier's reader calls it directly, and runs again until that has
-succeeded. An earlier guess, that this needs private fields of asyncio, was wrong.
+**Fix.** A subclass of `Future` wraps the task's callback so that it runs once. The notifier's reader, which runs until it has
+succeeded, schedules it again. Calling it directly put the application's code under a frame of the library, which failed another
+test. An earlier guess, that a fix needs private fields of asyncio, was wrong.
 
 **Test.** `test_exception_inside_call_soon_leaves_the_task_scheduled`.

@@ -165,4 +165,4 @@ def test_explicit_session_keeps_the_result_of_a_kill_switch(cluster: Cluster, se
 
 
 def test_longest_expiry_is_accepted(session: Session, symbol: str) -> None:
-    assert session.execute(NewOrder(symbol, "buy", 1, 1), expiry=timedelta.max).reject_reason is None
+    assert session.execute(NewOrder(symbol, "buy", 1, 1), expiry=timedelta.max).open_quantity == 1

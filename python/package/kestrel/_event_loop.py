@@ -16,16 +16,14 @@ _T = TypeVar("_T")
 class _Wakeup(asyncio.Future[None]):
     """A future that can resume its task even if an exception inside `call_soon` has lost the scheduled callback."""
 
-    task_callback: Callable[[Any], object] | None = None
-    """The task clears it when it resumes."""
+    resume_task: Callable[[Any], object] | None = None
+    """Runs the task's callback at the first call only."""
 
     def add_done_callback(self, callback: Callable[[Any], object], /, *, context: Context | None = None) -> None:
-        self.task_callback = partial((copy_context() if context is None else context).run, callback)
-        super().add_done_callback(_Wakeup.resume_task)
-
-    def resume_task(self) -> None:
-        if self.task_callback is not None:
-            self.task_callback(self)
+        # It consists of built-ins, so that no signal handler can run between the check and the call.
+        run_in_context: Callable[..., object] = (copy_context() if context is None else context).run
+        self.resume_task = partial(next, map(run_in_context, [callback], [self]))
+        super().add_done_callback(self.resume_task)
 
 
 class _Waiters:
@@ -40,10 +38,10 @@ class _Waiters:
         tokens = self.notifier.list_tokens()
         for token in tokens:
             future = self.futures.get(token)
-            if future is not None:
-                if not future.done():
-                    future.set_result(None)
-                future.resume_task()
+            if future is not None and not future.done():
+                future.set_result(None)
+            elif future is not None and future.resume_task is not None:
+                future.get_loop().call_soon(future.resume_task, future)
         self.notifier.remove_tokens(len(tokens))
 
 
@@ -68,7 +66,7 @@ async def await_call(call: _native.Call[_T]) -> _T:
                 waiters.futures[token] = future
                 await future
             finally:
-                future.task_callback = None
+                future.resume_task = None
                 waiters.futures.pop(token, None)
         # No function may be called from here on: a signal handler could run after it, and `output` would be lost.
         return output[0]
