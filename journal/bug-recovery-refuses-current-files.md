@@ -1,14 +1,12 @@
-# A recovery refused current salvage files
+# A recovery refuses current salvage files
 
-**Found by.** A model that checked the fixes of storage.
+**Found by.** A model that checked the fixes of recovery.
 
 **How it showed.** Three firms without `progress` wrote their files 4 s after the four others, and were refused.
 
-**Cause.** The [rule on the order of files](bug-rehearsal-files-pass-as-current.md) applied whatever the number of intact
-logs.
+**Cause.** Such a replica cannot tell those files from [the files of a rehearsal](bug-rehearsal-files-pass-as-current.md).
 
-**Fix.** It applies only with at most `f` intact logs. With more, every quorum includes one.
+**Fix.** None. Accepting them if over `f` claim an intact log was tried, and [lost completed
+orders](bug-old-files-disable-their-check.md). The refusal loses nothing, and names the firms that must write again.
 
-**Test.** `files_may_be_written_in_any_order_if_every_quorum_has_an_intact_log`.
-
-**Cost and limits.** With at most `f`, the order still matters, and the manual states it.
+**Test.** `old_files_are_outdated_however_many_claim_an_intact_log`.

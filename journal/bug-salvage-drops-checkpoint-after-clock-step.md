@@ -11,4 +11,4 @@ than some earlier batch, unless the files linked the two.
 
 **Test.** `checkpoint_is_used_although_an_unlinked_earlier_batch_has_a_later_timestamp`.
 
-**Cost and limits.** A longer abandoned history that no file links to the current one wins.
+**Cost and limits.** At first this let [a longer abandoned history win](bug-second-salvage-restores-old-history.md).

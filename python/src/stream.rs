@@ -219,7 +219,8 @@ impl Stream {
             Start::At(cursor) => (cursor, Start::At(cursor.to_batch_start())),
             _ => (Cursor::GENESIS, start),
         };
-        let stream = client.subscribe(topic, start).await?;
+        let mut stream = client.subscribe(topic, start).await?;
+        stream.set_consumed_cursor(first_cursor);
         let end = Progress {
             cursor: stream.get_cursor().max(first_cursor),
             timestamp: Timestamp(0),

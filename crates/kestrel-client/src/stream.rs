@@ -96,6 +96,12 @@ impl EventStream {
             .expect("subscribe waits for the start")
     }
 
+    /// For a stream that starts before `cursor` to read events again: it also fails with
+    /// [`StreamError::HistoryLost`] if those are lost. Call it before [`Self::next`].
+    pub fn set_consumed_cursor(&mut self, cursor: Cursor) {
+        self.subscriber.set_consumed_cursor(cursor);
+    }
+
     pub(crate) fn request_progress(&mut self) {
         self.subscriber.request_progress();
     }

@@ -12,6 +12,7 @@ use kestrel_protocol::ids::Sequence;
 use serde::Serialize;
 
 use crate::archive::file::SequenceRange;
+use crate::archive::index::ArchiveIndex;
 use crate::checkpoint::file::{PROOF_EXTENSION, format_checkpoint_path, format_proof_path};
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
@@ -37,7 +38,8 @@ impl Store {
     /// Keeps the stable checkpoint for a later [`Self::prune`], and returns its sequence. Call it before reading the
     /// history that is to be pruned.
     ///
-    /// Of the earlier pins, only the newest at or before `exported_through` remains, so there are at most two.
+    /// Of the earlier pins, only the newest at or before `exported_through` remains, and the oldest after the archive's
+    /// last gap, without which the batches up to the next one could not be exported.
     pub fn pin_checkpoint(&self, exported_through: Sequence) -> Result<Option<Sequence>> {
         let pinned = retry_after_races(|| {
             let Some(sequence) = self.find_stable_sequence()? else {
@@ -49,8 +51,13 @@ impl Store {
         })?;
 
         let exported = self.find_pin(exported_through)?;
+        let last_gap = retry_after_races(|| ArchiveIndex::load_all(self))?
+            .find_gaps([], Sequence(0))
+            .pop();
+        let pins = self.list_checkpoints(PIN_DIRECTORY)?;
+        let after_gap = last_gap.and_then(|gap| pins.into_iter().find(|pin| *pin >= gap.last));
         self.remove_checkpoints(PIN_DIRECTORY, |sequence| {
-            ![pinned, exported].contains(&Some(sequence))
+            ![pinned, exported, after_gap].contains(&Some(sequence))
         })?;
         Ok(pinned)
     }

@@ -146,3 +146,17 @@ fn session_that_has_survived_a_recovery_is_closed_like_any_other() {
     fixture.assert_outcome(close, Outcome::Closed);
     fixture.assert_outcome(close, Outcome::Refused(SessionError::Closed));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a closed session is reported as lost")]
+fn known_issue_session_that_was_closed_before_a_recovery_is_reported_as_lost() {
+    let mut fixture = Fixture::new(Limits::default());
+    let close = create_request(0, Action::Close);
+    fixture.assert_outcome(close, Outcome::Closed);
+    execute_empty_batch(&mut fixture, BatchKind::Recovery(RulesVersion::CURRENT));
+    assert_eq!(
+        fixture.execute_requests(CLIENT, &[close]),
+        [Outcome::Refused(SessionError::Closed)],
+        "known issue: a closed session is reported as lost"
+    );
+}

@@ -22,6 +22,9 @@ const STALE_REQUEST_COUNT: u32 = 4;
 /// After this many, it has dropped the subscription. A new one begins at the current cursor once it answers.
 const EXPIRED_REQUEST_COUNT: u32 = 10;
 
+/// This many requests take about five seconds.
+const OTHER_HISTORY_COUNT_MIN: u32 = 10;
+
 /// The timestamp of the last batch before `end`.
 #[derive(Clone, Copy)]
 pub(super) struct Progress {
@@ -50,6 +53,8 @@ pub(super) struct Source {
     pub range: Option<Range<Cursor>>,
     /// The recoveries that the latest response has named.
     pub history_starts: Vec<HistoryStart>,
+    /// The consecutive responses about a history other than the subscriber's.
+    pub other_history_count: u32,
     gap: Option<Range<Cursor>>,
     /// The refusal in the latest answer.
     refusal: Option<Refusal>,
@@ -162,6 +167,11 @@ impl Source {
     pub fn get_gap_end(&self, cursor: Cursor) -> Option<Cursor> {
         let gap = self.gap.as_ref().filter(|gap| gap.contains(&cursor))?;
         (!self.is_silent()).then_some(gap.end)
+    }
+
+    /// Returns whether the replica has named only other histories for longer than it could lag.
+    pub fn has_other_history(&self) -> bool {
+        self.other_history_count.min(self.unanswered_count) >= OTHER_HISTORY_COUNT_MIN
     }
 
     pub fn is_silent(&self) -> bool {

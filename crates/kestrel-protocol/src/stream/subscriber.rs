@@ -108,6 +108,8 @@ pub struct Subscriber {
     position: Start,
     /// Only responses about this history count.
     history: HistoryId,
+    /// See [`Self::set_consumed_cursor`].
+    consumed_cursor: Cursor,
     /// For [`Start::Earliest`], the end of the history when the start was chosen. Evicted events before it are skipped,
     /// but only until the first update.
     skip_limit: Option<Cursor>,
@@ -147,6 +149,7 @@ impl Subscriber {
             } else {
                 start
             },
+            consumed_cursor: Cursor::default(),
             history: match start {
                 Start::At(cursor) => cursor.history.0.unwrap_or(HistoryId::INITIAL),
                 _ => HistoryId::INITIAL,
@@ -209,10 +212,39 @@ impl Subscriber {
             && let Some(starts) = decode_history_starts(payload)
         {
             if starts.last().map_or(HistoryId::INITIAL, |start| start.id) == self.history {
+                source.other_history_count = 0;
                 source.handle_response(response, cursor);
+            } else {
+                source.other_history_count = source.other_history_count.saturating_add(1);
             }
             source.history_starts = starts;
         }
+    }
+
+    /// For a caller that starts before `cursor` to read events again: the stream also fails if those are lost.
+    pub fn set_consumed_cursor(&mut self, cursor: Cursor) {
+        self.consumed_cursor = cursor;
+    }
+
+    /// Fails if a quorum keeps naming a history with a lower id, as after two recoveries with different clocks.
+    fn check_unknown_history(&self) -> Result<(), StreamError> {
+        let iter_starts = || {
+            (self
+                .sources
+                .iter()
+                .filter(|source| source.has_other_history()))
+            .map(|source| &source.history_starts)
+        };
+        let attested = iter_starts().find(|starts| {
+            iter_starts().filter(|other| other == starts).count() > 2 * self.fault_limit
+        });
+        let Some((starts, cursor)) = attested.zip(self.get_cursor()) else {
+            return Ok(());
+        };
+        let resume = starts.last().map_or(Cursor::GENESIS, |start| {
+            Cursor::from_sequence(start.sequence).with_history(Some(start.id))
+        });
+        Err(StreamError::HistoryLost { cursor, resume })
     }
 
     /// Moves to a later history that `f + 1` replicas name, if that continues the cursor's.
@@ -227,10 +259,11 @@ impl Subscriber {
                 .then_some((id, starts))
         });
         let Some((id, starts)) = attested else {
-            return Ok(());
+            return self.check_unknown_history();
         };
         if let Some(cursor) = self.get_cursor() {
-            cursor.check_history(starts)?;
+            self.consumed_cursor.max(cursor).check_history(starts)?;
+            self.consumed_cursor = self.consumed_cursor.with_history(Some(id));
             self.position = Start::At(cursor.with_history(Some(id)));
         }
         self.history = id;

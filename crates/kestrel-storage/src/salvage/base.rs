@@ -3,20 +3,21 @@
 use std::collections::BTreeMap;
 
 use kestrel_engine::Engine;
-use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::batch::{HistoryPoint, RecoveryPoint};
 use kestrel_protocol::checkpoint::{
     CheckpointProof, CheckpointVote, Manifest, compute_chunk_digest,
 };
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Mode, StateMachine};
 use memchr::memmem;
 use serde_bytes::ByteBuf;
 
 use super::copies::{COPY_COUNT_MAX, DamagedCopies, select_most_frequent_bytes};
 use super::format::{Holders, ItemKey, SalvageFile, Trust};
-use super::lineage::LatestBatch;
+use super::history::execute_history;
+use super::lineage::{LatestBatch, Lineage};
 use crate::checkpoint::file::Checkpoint;
 use crate::container::Stored;
 use crate::error::Result;
@@ -31,8 +32,8 @@ pub(super) struct Base {
     pub newest_point: Option<HistoryPoint>,
     /// The newest checkpoint that too few replicas claim.
     pub unvouched: Option<(Sequence, Holders)>,
-    /// The sequences of the proven checkpoints that an earlier recovery has abandoned.
-    pub abandoned_sequences: Vec<Sequence>,
+    /// The proven checkpoints that an earlier recovery has abandoned.
+    pub abandoned_points: Vec<HistoryPoint>,
 }
 
 #[derive(Default)]
@@ -76,19 +77,23 @@ pub(super) fn select_base<S: StateMachine>(
     files: &mut [SalvageFile],
     trust: Trust,
     latest: &LatestBatch,
+    sequence_max: Sequence,
 ) -> Result<(Base, Engine<S>)> {
     let cluster = &store.cluster;
     let mut base = Base::default();
     for ((point, manifest_digest), candidate) in
         collect_candidates(cluster, files).into_iter().rev()
     {
+        if point.sequence > sequence_max {
+            continue;
+        }
         if candidate.proof.is_none() && !trust.is_vouched(candidate.holders) {
             base.unvouched
                 .get_or_insert((point.sequence, candidate.holders));
             continue;
         }
         if latest.lineage.compare_point(point) == Some(false) {
-            base.abandoned_sequences.push(point.sequence);
+            base.abandoned_points.push(point);
             continue;
         }
 
@@ -103,8 +108,8 @@ pub(super) fn select_base<S: StateMachine>(
         {
             let checkpoint = Checkpoint { manifest, snapshot };
             let engine = store.restore_engine(Some(&checkpoint), Mode::Final)?;
-            if latest.supersedes_checkpoint(cluster, files, point, engine.get_timestamp()) {
-                base.abandoned_sequences.push(point.sequence);
+            if is_superseded(store, files, trust, latest, &engine)? {
+                base.abandoned_points.push(point);
                 continue;
             }
             base.newest_point.get_or_insert(point);
@@ -115,6 +120,40 @@ pub(super) fn select_base<S: StateMachine>(
         base.newest_point.get_or_insert(point);
     }
     Ok((base, store.restore_engine(None, Mode::Final)?))
+}
+
+/// Returns whether the history of `candidate` is longer and older than that of `latest`, and conflicts with it by a
+/// digest or by its recoveries. Time alone proves nothing, because it can step back.
+fn is_superseded<S: StateMachine>(
+    store: &Store,
+    files: &mut [SalvageFile],
+    trust: Trust,
+    latest: &LatestBatch,
+    candidate: &Engine<S>,
+) -> Result<bool> {
+    let (cluster, point) = (&*store.cluster, candidate.get_point());
+    if point.sequence <= latest.point.sequence || candidate.get_timestamp() >= latest.timestamp {
+        return Ok(false);
+    }
+    if let Some(is_linked) = Lineage::trace_files(cluster, files, point).compare_point(latest.point)
+    {
+        return Ok(!is_linked);
+    }
+
+    let (_, mut engine) = select_base::<S>(store, files, trust, latest, latest.point.sequence)?;
+    let lineage = Lineage::from_base(cluster, files, engine.get_point(), latest);
+    execute_history(cluster, files, &lineage, &mut engine)?;
+    let is_shared = |recovery: &RecoveryPoint| {
+        candidate
+            .get_configuration()
+            .recoveries
+            .iter()
+            .any(|other| {
+                other == recovery
+                    || (other.sequence == recovery.sequence && recovery.resumed_at == Timestamp(0))
+            })
+    };
+    Ok(!engine.get_configuration().recoveries.iter().all(is_shared))
 }
 
 /// Returns the manifest that `vote` names, from a majority of its damaged copies. A checkpoint file without an intact

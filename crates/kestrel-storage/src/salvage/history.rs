@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use kestrel_engine::Engine;
 use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::consensus::{Certificate, CommitProof, Rank, Statement};
+use kestrel_protocol::state_machine::{NoEvents, StateMachine};
 
 use super::ancestry::Ancestry;
 use super::copies::{COPY_COUNT_MAX, DamagedCopies};
@@ -65,6 +67,26 @@ pub(super) struct MergedHistory<'a> {
     held_items: BTreeMap<ReplicaId, Vec<(Sequence, usize)>>,
 }
 
+/// Merges the history that continues the state of `engine`, and executes its final batches.
+pub(super) fn execute_history<'a, S: StateMachine>(
+    cluster: &'a Cluster,
+    files: &mut [SalvageFile],
+    lineage: &'a Lineage,
+    engine: &mut Engine<S>,
+) -> Result<MergedHistory<'a>> {
+    let base = engine.get_point();
+    merge_history(cluster, files, base, lineage, |run| {
+        for batch in run
+            .batches
+            .iter()
+            .filter(|batch| batch.get_sequence() > base.sequence)
+        {
+            engine.execute(batch, &mut NoEvents);
+        }
+        Ok(())
+    })
+}
+
 /// Passes every final run in `files` to `visit_run`, in order. The runs after `base` continue it without a gap, and
 /// the others are its ancestors in `lineage`.
 pub(super) fn merge_history<'a>(
@@ -88,7 +110,6 @@ pub(super) fn merge_history<'a>(
     }
     history.apply_proofs_before(Sequence(u64::MAX), &mut visit_run)?;
     history.drop_through(history.final_point.sequence);
-    history.drop_abandoned_batches();
     if history.run_end != history.final_point {
         history.final_links.clear();
     }
@@ -275,10 +296,20 @@ impl<'a> MergedHistory<'a> {
         Some(FinalRun { batches, proof })
     }
 
-    /// Drops the branches that leave the final history before its end, with their proofs and certificates.
-    fn drop_abandoned_batches(&mut self) {
+    /// Drops the branches that leave the final history before its end or pass through `abandoned_checkpoints`, with their
+    /// proofs and certificates.
+    pub fn drop_abandoned_batches(&mut self, abandoned_checkpoints: &[HistoryPoint]) {
         let final_point = self.final_point;
         let mut abandoned_points = BTreeSet::new();
+        for mut point in abandoned_checkpoints.iter().copied() {
+            while point.sequence > final_point.sequence
+                && self.lineage.compare_point(point) != Some(true)
+                && abandoned_points.insert(point)
+                && let Some(held) = self.batches.get(&point)
+            {
+                point = held.batch.parent;
+            }
+        }
         self.batches.retain(|point, held| {
             let parent = held.batch.parent;
             let is_abandoned = abandoned_points.contains(&parent)

@@ -46,9 +46,18 @@ impl Lineage {
             .map(|digest| *digest == point.digest)
     }
 
-    /// Continues this history by the part of `other` after `sequence`.
-    pub fn extend_after(&mut self, sequence: Sequence, other: &Self) {
-        self.0.extend(other.0.range(sequence.next()..));
+    /// Returns the ancestors of `base`, continued by the history of `latest`.
+    pub fn from_base(
+        cluster: &Cluster,
+        files: &[SalvageFile],
+        base: HistoryPoint,
+        latest: &LatestBatch,
+    ) -> Self {
+        let mut lineage = Self::trace_files(cluster, files, base);
+        lineage
+            .0
+            .extend(latest.lineage.0.range(base.sequence.next()..));
+        lineage
     }
 }
 
@@ -87,19 +96,5 @@ impl LatestBatch {
             point,
             lineage: Lineage::trace_files(cluster, files, point),
         }
-    }
-
-    /// Returns whether the checkpoint at `point`, whose last batch has `timestamp`, is longer and older than this batch's
-    /// history, and conflicts with it. Time alone proves nothing, because it can step back.
-    pub fn supersedes_checkpoint(
-        &self,
-        cluster: &Cluster,
-        files: &[SalvageFile],
-        point: HistoryPoint,
-        timestamp: Timestamp,
-    ) -> bool {
-        point.sequence > self.point.sequence
-            && timestamp < self.timestamp
-            && Lineage::trace_files(cluster, files, point).compare_point(self.point) == Some(false)
     }
 }

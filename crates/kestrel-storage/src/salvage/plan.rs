@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_protocol::batch::{Batch, HistoryPoint};
+use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{Digest, Signer};
 use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp, View};
@@ -17,7 +17,7 @@ use super::base::{Base, select_base};
 use super::chain::{Chain, TailSelection, is_unused_view_start};
 use super::configurations::extend_chain;
 use super::format::{Endorsement, Holders, SALVAGE_SUFFIX, SalvageFile, Trust};
-use super::history::{MergedHistory, merge_history};
+use super::history::{MergedHistory, execute_history};
 use super::lineage::{LatestBatch, Lineage};
 use super::report::{PossibleLoss, RecoveryAction, SalvageReport};
 use crate::disk::Disk;
@@ -67,20 +67,15 @@ impl Store {
         let (mut files, mut file_problems) = self.open_salvage_files(&options, trust)?;
 
         let latest = LatestBatch::find_in_files(cluster, &files, options.now);
-        let (base, mut engine) = select_base::<S>(self, &mut files, trust, &latest)?;
-        file_problems.extend(base.abandoned_sequences.iter().map(|sequence| {
+        let (base, mut engine) =
+            select_base::<S>(self, &mut files, trust, &latest, Sequence(u64::MAX))?;
+        file_problems.extend(base.abandoned_points.iter().map(|HistoryPoint { sequence, .. }| {
             format!("the checkpoint at batch {sequence} is not used, because a later final history does not include it")
         }));
         let base_point = engine.get_point();
-        let mut lineage = Lineage::trace_files(cluster, &files, base_point);
-        lineage.extend_after(base_point.sequence, &latest.lineage);
-        let mut history = merge_history(cluster, &mut files, base_point, &lineage, |run| {
-            let is_new = |batch: &&Arc<Batch>| batch.get_sequence() > base_point.sequence;
-            for batch in run.batches.iter().filter(is_new) {
-                engine.execute(batch, &mut NoEvents);
-            }
-            Ok(())
-        })?;
+        let lineage = Lineage::from_base(cluster, &files, base_point, &latest);
+        let mut history = execute_history(cluster, &mut files, &lineage, &mut engine)?;
+        history.drop_abandoned_batches(&base.abandoned_points);
         let final_timestamp = engine.get_timestamp();
 
         let mut start = select_start(cluster, &files, &mut history);
@@ -290,19 +285,11 @@ fn check_files(
     let (own, others) = files
         .split_first()
         .expect("the own export is the first file");
-    // It matters only if the others can form a quorum without an intact log, which would report the later history.
-    let mut claimed_intact = Holders::default();
-    for file in others.iter().filter(|file| file.summary.has_votes) {
-        claimed_intact.insert(file.replica);
-    }
-    let needs_stop_time = !own.summary.has_votes
-        && progress_time.is_none()
-        && claimed_intact.get_count() <= cluster.get_fault_limit();
     let stop_time = (others.iter())
         .filter(|file| file.replica == own.replica && file.summary.endorsement.is_none())
         .map(|file| file.summary.created_at)
         .max()
-        .filter(|_| needs_stop_time);
+        .filter(|_| !own.summary.has_votes && progress_time.is_none());
     for file in files
         .iter()
         .filter(|file| file.summary.endorsement.is_none())

@@ -74,6 +74,7 @@ fn fetched_base_does_not_hide_batches_that_the_peers_have_pruned() {
     fetch_from_source(&mut node, &mut source);
 
     assert_eq!(node.store.find_base_sequence().unwrap(), None);
+    node.store.pin_checkpoint(Sequence(0)).unwrap();
     let reader = node.store.read_from_pin(base).unwrap();
     assert_eq!(reader.get_point(), get_point(base.0));
     assert_eq!(

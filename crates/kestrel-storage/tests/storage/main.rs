@@ -3,6 +3,7 @@
 mod backfill;
 mod checks;
 mod crashes;
+mod cursors;
 mod damage;
 mod evicted_keys;
 mod fixture;

@@ -357,4 +357,11 @@ fn cursor_of_a_lost_history_is_refused_and_the_others_resume() {
         );
         lost_cursor = new_cursor;
     }
+
+    let _watch = fixture.spawn("watch executions --after 1:0:4000000000", "watch.log");
+    wait_until("the cursor of an unknown history is refused", || {
+        fixture
+            .read_file("watch.log")
+            .contains("has given up the history")
+    });
 }

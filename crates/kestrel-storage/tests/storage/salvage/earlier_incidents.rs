@@ -5,8 +5,8 @@ use std::sync::Arc;
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::SimulatedKey;
 use kestrel_node::effect::LedgerTask;
-use kestrel_protocol::batch::HistoryPoint;
-use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
+use kestrel_protocol::ids::{ReplicaId, RulesVersion, Sequence, Timestamp};
 use kestrel_protocol::membership::{
     CONFIGURATION_NUMBER_MAX, ConfigurationProof, MEMBER_ADDRESSES_BYTES_MAX, Membership,
 };
@@ -75,13 +75,24 @@ fn recover_from_backups(backups: &[Arc<dyn Disk>]) -> Store {
 }
 
 /// Returns a disk whose history leaves the fixed one after batch 6 and has 60 batches, and the end of that history.
-fn create_forked_disk() -> (SimulatedDisk, HistoryPoint) {
+fn create_forked_disk(has_recovery_batch: bool) -> (SimulatedDisk, HistoryPoint) {
     let disk = SimulatedDisk::new(0);
     let mut node = Node::create(&disk);
     node.append_through(6, &mut Promises::default()).unwrap();
     let mut point = get_point(6);
+    let mut recovery_batch = has_recovery_batch.then(|| {
+        let batch = Batch::from(BatchContent {
+            parent: point,
+            timestamp: Timestamp(6),
+            kind: BatchKind::Recovery(RulesVersion::CURRENT),
+            envelopes: Vec::new(),
+        });
+        point = batch.get_point();
+        Arc::new(batch)
+    });
     while point.sequence.0 < 60 {
-        let run = create_forked_run(point, 2, 500);
+        let mut run = create_forked_run(point, 2, 500);
+        run.batches.splice(..0, recovery_batch.take());
         point = run.proof.body.0.point;
         node.opened
             .log
@@ -96,7 +107,7 @@ fn create_forked_disk() -> (SimulatedDisk, HistoryPoint) {
 #[test]
 fn abandoned_history_is_neither_imported_nor_reported_as_lost() {
     for abandoned_count in [12, 63, 150] {
-        let (current, expected_end) = create_forked_disk();
+        let (current, expected_end) = create_forked_disk(false);
         let store = recover_from_backups(&[
             Arc::new(create_filled_disk(abandoned_count)),
             Arc::new(current),
@@ -199,7 +210,7 @@ fn checkpoint_is_used_although_an_unlinked_earlier_batch_has_a_later_timestamp()
 }
 
 #[test]
-fn files_may_be_written_in_any_order_if_every_quorum_has_an_intact_log() {
+fn old_files_are_outdated_however_many_claim_an_intact_log() {
     let [directory, erased_disk] = [0, 1].map(SimulatedDisk::new);
     for id in [2, 3] {
         let disk = SimulatedDisk::new(2);
@@ -215,7 +226,7 @@ fn files_may_be_written_in_any_order_if_every_quorum_has_an_intact_log() {
         write_salvage_file(&directory, id - 2, &erased_disk, &[], NOW);
     }
     let report = plan_recovery(&create_store(&erased_disk, 2), &directory, None).report;
-    assert_eq!(report.missing_replicas, []);
+    assert_eq!(report.missing_replicas, [2, 3].map(ReplicaId));
 }
 
 #[test]
@@ -241,7 +252,7 @@ fn recovery_batch_follows_a_full_window_of_voted_batches() {
 #[should_panic(expected = "known issue: an abandoned history is recovered")]
 fn known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork() {
     let directory = SimulatedDisk::new(0);
-    let (current, expected) = create_forked_disk();
+    let (current, expected) = create_forked_disk(false);
     write_salvage_file(&directory, 0, &create_filled_disk(600), &[], NOW);
     let report = plan_recovery(&create_store(&current, 2), &directory, None).report;
     assert_eq!(
@@ -286,5 +297,17 @@ fn known_issue_archive_blocks_that_do_not_decompress_are_not_merged() {
         report.tip,
         get_point(6),
         "known issue: archived batches are lost"
+    );
+}
+
+#[test]
+fn longer_history_that_lacks_a_recovery_is_abandoned() {
+    let directory = SimulatedDisk::new(0);
+    let (current, expected) = create_forked_disk(true);
+    write_salvage_file(&directory, 0, &create_filled_disk(600), &[], NOW);
+    let report = plan_recovery(&create_store(&current, 2), &directory, None).report;
+    assert_eq!(
+        (report.tip, report.get_certain_sequence()),
+        (expected, expected.sequence)
     );
 }
