@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_book::{ExtendedOperation, NameClaim, OperationResult, SessionName};
 use kestrel_client::{ClientId, SessionId};
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{Position, Timestamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::channel::Channel;
@@ -52,6 +52,8 @@ pub struct Ownership {
     denied_name: Option<SessionName>,
     /// [`Channel::assign_trader`] has found orders or reports of another trader.
     pub is_trader_refused: bool,
+    /// The position of the claim, if it shows that a state of release 0.3.0 has served another name.
+    renaming_position: Option<Position>,
 }
 
 impl Ownership {
@@ -107,7 +109,10 @@ impl Ownership {
         }
         self.stored_name = Some(name);
         self.denied_name = None;
-        claim.is_some_and(|claim| store.apply_claim(claim, now))
+        self.renaming_position = claim
+            .filter(|claim| store.is_renamed_by(claim))
+            .map(|claim| claim.position);
+        self.renaming_position.is_none() && claim.is_some_and(|claim| store.apply_claim(claim, now))
     }
 }
 
@@ -124,7 +129,9 @@ pub fn is_other_trader(config: &SessionConfig, store: &SessionStore) -> bool {
 impl Channel {
     /// Returns whether the session's `id` is configured for another trader than the one whose orders and reports it has.
     pub fn is_owned_by_other_trader(&self, store: &SessionStore) -> bool {
-        (self.config.as_ref()).is_some_and(|config| is_other_trader(config, store))
+        (self.config.as_ref()).is_some_and(|config| {
+            is_other_trader(config, store) || self.ownership.renaming_position.is_some()
+        })
     }
 
     /// Gives the session to the configured trader, unless another one has an order or an unconfirmed report in it.
@@ -136,12 +143,16 @@ impl Channel {
                 || store.counters.has_irreplaceable_messages()
                 || store.find_unconfirmed_cursor().is_some());
         if !has_other_trader
+            && !self.ownership.lacks_name()
             && let hash @ Some(_) = self.config.as_ref().and_then(compute_trader_hash)
         {
             if self.is_owned_by_other_trader(store) {
                 store.hide_previous_trader(now);
             }
             let counters = &mut store.counters;
+            let renaming_position = self.ownership.renaming_position.take();
+            counters.decisions.claim_position =
+                renaming_position.or(counters.decisions.claim_position);
             counters.decisions.revision +=
                 u64::from(std::mem::replace(&mut counters.trader_hash, hash) != hash);
         }
@@ -164,6 +175,14 @@ impl SessionStore {
         counters.trader_start_position = counters.end_position;
         counters.day_start_position = Some(counters.end_position);
         counters.missed_report_time = Some(now);
+    }
+
+    /// Returns whether the state, which has no `trader_hash` yet, has served another name than the new one of `claim`.
+    fn is_renamed_by(&self, claim: &NameClaim) -> bool {
+        let known_position = self.counters.decisions.claim_position;
+        self.counters.trader_hash.is_none()
+            && claim.previous_position.is_none()
+            && known_position.is_some_and(|position| position != claim.position)
     }
 
     /// Returns whether the name has had a holder whose orders the state does not know.

@@ -4,7 +4,7 @@ use std::fs;
 
 use super::socket_trader::SocketTrader;
 use super::{COMP_IDS, start_gateway, write_private_file, write_sessions};
-use crate::fixture::{Fixture, Process, wait_until};
+use crate::fixture::{Fixture, Process, assert_contains, wait_until};
 use crate::upgrade_samples::extract_sample;
 
 const ALPHA_DIRECTORY: &str = "state_directory = 'alpha-state'";
@@ -275,4 +275,38 @@ fn day_order_that_an_earlier_release_has_left_pending_does_not_enter_on_a_later_
     for expected in ["35=A", "150=8|11=day|103=4", "150=0|11=open"] {
         trader.expect_message(expected);
     }
+}
+
+#[test]
+fn id_that_gets_another_trader_at_the_upgrade_keeps_its_reports_for_the_first() {
+    let fixture = start_sample("gateway-0.3.0");
+    assert_contains(&log_on_other_trader(&fixture), "may not serve the session");
+
+    let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 6);
+    trader.expect_message("35=A");
+    trader.expect_message("150=F|11=rest|14=1");
+}
+
+#[test]
+#[should_panic(expected = "known issue: another trader is served")]
+fn known_issue_directory_of_state_version_3_serves_whichever_trader_has_the_id() {
+    let log = log_on_other_trader(&start_sample("gateway-0.2.0"));
+    assert!(
+        !log.contains("accepted a logon"),
+        "known issue: another trader is served"
+    );
+}
+
+/// Gives ALPHA's id to another trader, who sends a Logon. Returns the log of the gateway, which has ended.
+fn log_on_other_trader(fixture: &Fixture) -> String {
+    let port = write_sessions(fixture, "gateway.toml", "", &["ALPHA"]);
+    let config = fixture.read_file("gateway.toml").replace("ALPHA", "OTHER");
+    write_private_file(fixture, "gateway.toml", &config);
+    let _gateway = start_gateway(fixture, "gateway", port);
+    let _other = SocketTrader::log_on(port, "OTHER", 6);
+    wait_until("the Logon is handled", || {
+        fixture.read_file("gateway.log").contains("ed a logon")
+    });
+    fixture.read_file("gateway.log")
 }
