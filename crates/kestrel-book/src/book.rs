@@ -300,6 +300,9 @@ impl Book {
             &ExtendedOperation::ListPageStarts { session, start } => {
                 self.read_page_starts(Owner { client, session }, start)
             }
+            ExtendedOperation::RecordRejection(reason) => {
+                Ok(OperationResult::RecordedRejection(reason.clone()))
+            }
             &ExtendedOperation::FindOrder {
                 session,
                 client_order_id,

@@ -8,12 +8,14 @@ const DELIMITER: u8 = 1;
 const CL_ORD_ID_PREFIX: &[u8] = b"11=";
 const ACCOUNT_PREFIX: &[u8] = b"1=";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize,
+)]
 pub enum LabelError {
     #[error("cl_ord_id is empty")]
     EmptyClOrdId,
     #[error("{0} contains the FIX delimiter, byte 1")]
-    Delimiter(&'static str),
+    Delimiter(#[serde(skip)] &'static str),
     #[error("cl_ord_id and account need a tag of {0} bytes, and the limit is {max}", max = OrderLabels::BYTES_MAX)]
     TooLong(usize),
     #[error("cl_ord_id and account cannot be encrypted, because the client id belongs to no firm")]

@@ -129,6 +129,9 @@ pub enum ExtendedOperation {
         session: SessionId,
         client_order_id: ClientOrderId,
     },
+    /// Takes the number of a request that the client itself has rejected, and returns its opaque reason, which a later
+    /// process can then recover. It needs rules version 4.
+    RecordRejection(ClientTag),
 }
 
 impl ExtendedOperation {
@@ -140,6 +143,7 @@ impl ExtendedOperation {
     fn get_first_rules_version(&self) -> RulesVersion {
         match self {
             Self::FindOrder { .. }
+            | Self::RecordRejection(_)
             | Self::Market(
                 MarketOperation::ExtendSessionLease { .. }
                 | MarketOperation::ArmSessionLease { .. }

@@ -55,6 +55,8 @@ pub enum OperationResult {
     SessionLeaseExtended,
     /// The holder of the name after `SetSessionName`, which may be another client.
     NameClaim(Box<NameClaim>),
+    /// The argument of `RecordRejection`.
+    RecordedRejection(ClientTag),
 }
 
 impl OperationResult {

@@ -36,6 +36,7 @@ impl From<&ExtendedOperation> for Access {
             ExtendedOperation::ListPage { .. }
             | ExtendedOperation::ListPageStarts { .. }
             | ExtendedOperation::FindOrder { .. }
+            | ExtendedOperation::RecordRejection(_)
             | ExtendedOperation::GetLease
             | ExtendedOperation::GetNote(_)
             | ExtendedOperation::Mark(_)

@@ -110,7 +110,11 @@ pub enum NotSent {
 }
 
 /// Why a request had no effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+///
+/// The cluster stores its encoding for `RecordRejection`, so new variants go last.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize,
+)]
 pub enum Rejection {
     /// The book refused the operation.
     #[error(transparent)]

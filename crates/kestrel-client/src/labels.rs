@@ -8,9 +8,10 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use kestrel_book::{
-    ClientOrderId, ExtendedOperation, ListedOrder, Operation, OperationResult, RejectReason,
-    TaggedOperation,
+    ClientOrderId, ClientTag, ExtendedOperation, ListedOrder, Operation, OperationResult,
+    RejectReason, TaggedOperation,
 };
+use kestrel_protocol::codec;
 use kestrel_protocol::ids::Timestamp;
 
 use crate::label_index::{LabelIndex, Lookup};
@@ -102,14 +103,14 @@ impl Session {
     }
 
     /// Queues `request`, and returns `rejection` or that of `index`. A rejected request must consume its number and
-    /// have no effect, so it is sent with an expiry in the past.
+    /// have no effect, so its reason is sent instead.
     fn send_request(
         &self,
         index: &mut LabelIndex,
         mut request: DeferredRequest,
         mut rejection: Option<Rejection>,
     ) -> Result<Option<Rejection>, NotSent> {
-        let bytes = match request.operation {
+        let mut bytes = match request.operation {
             DeferredOperation::Encoded(bytes) => bytes,
             DeferredOperation::Reserved => unreachable!("a reserved request stays deferred"),
             DeferredOperation::Labeled {
@@ -121,8 +122,11 @@ impl Session {
                 ExtendedOperation::Tagged(request).encode()
             }
         };
-        if rejection.is_some() {
-            request.options.expiry = Some(Timestamp(0));
+        if let Some(rejection) = &rejection {
+            let reason = ClientTag::new(&codec::encode(rejection))
+                .expect("a rejection is shorter than a tag");
+            bytes = ExtendedOperation::RecordRejection(reason).encode();
+            request.options = RequestOptions::default();
         }
         self.client.get_mailbox().queue_submission(
             &self.shared,
@@ -168,6 +172,7 @@ impl Session {
         results: &mut Results,
         number: RequestNumber,
         operation: Vec<u8>,
+        expiry: Option<Timestamp>,
     ) {
         // A session that has ended has no deferred requests.
         let Ok(index) = results
@@ -177,6 +182,7 @@ impl Session {
             return;
         };
         results.deferred[index].operation = DeferredOperation::Encoded(operation);
+        results.deferred[index].options.expiry = expiry;
         if index == 0
             && let Some(lookup) = self.send_deferred(results, number)
         {

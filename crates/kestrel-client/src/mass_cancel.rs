@@ -13,6 +13,7 @@ use kestrel_book::{
     ClientOrderId, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, RejectReason, Side, Symbol,
 };
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::Timestamp;
 use tokio::sync::watch;
 
 use crate::labels::{DeferredOperation, DeferredRequest};
@@ -100,6 +101,7 @@ impl MassCancel {
             &mut results,
             pending.get_number(),
             codec::encode(&operation),
+            None,
         );
         Ok(pending)
     }
@@ -155,11 +157,11 @@ impl MassCancel {
         let unused = self.lock_reserved().take().unwrap_or_default();
         let mut results = session.shared.lock_results();
         for number in unused.iter().rev().map(Pending::get_number) {
-            results.set_rejection(number, Rejection::Voided);
             session.fill_reservation(
                 &mut results,
                 number,
                 codec::encode(&self.create_operation(None)),
+                Some(Timestamp(0)),
             );
         }
         results.mass_cancel_count -= 1;

@@ -26,10 +26,21 @@ pub struct Response {
     pub rejection: Option<Rejection>,
 }
 
+/// Returns the reason in the `result` of a `RecordRejection`.
+fn decode_recorded_rejection(result: &[u8]) -> Option<Rejection> {
+    match codec::decode(result).ok()? {
+        OperationResult::RecordedRejection(reason) => codec::decode(reason.as_bytes()).ok(),
+        _ => None,
+    }
+}
+
 impl Response {
     pub(crate) fn from_outcome(number: RequestNumber, outcome: Outcome<'_>) -> Self {
         let (position, result, rejection) = match outcome {
-            Outcome::Executed { position, result } => (Some(position), result, None),
+            Outcome::Executed { position, result } => match decode_recorded_rejection(result) {
+                None => (Some(position), result, None),
+                rejection => (None, &[][..], rejection),
+            },
             Outcome::Administered(result) => (None, result, None),
             Outcome::Expired => (None, &[][..], Some(Rejection::Expired)),
             Outcome::Voided => (None, &[][..], Some(Rejection::Voided)),

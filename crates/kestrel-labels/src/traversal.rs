@@ -46,6 +46,7 @@ pub fn visit_result_tags(result: &mut OperationResult, visit: &mut impl FnMut(&m
         | OperationResult::Depth(_)
         | OperationResult::Applied
         | OperationResult::SessionLeaseExtended
+        | OperationResult::RecordedRejection(_)
         | OperationResult::PageStarts(_)
         | OperationResult::Lease(_)
         | OperationResult::NameClaim(_)

@@ -221,8 +221,7 @@ async fn label_lookup_outlasts_the_request_timeout() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a recovered duplicate label is reported as expired")]
-async fn known_issue_recovered_duplicate_label_keeps_its_reason() {
+async fn recovered_duplicate_label_keeps_its_reason() {
     let fixture = Fixture::start(|_| {});
     let client = connect(&fixture, create_options(TIMEOUT));
     let session = client
@@ -235,11 +234,7 @@ async fn known_issue_recovered_duplicate_label_keeps_its_reason() {
 
     let (_client, session) = fixture.open_session().await;
 
-    assert_eq!(
-        session.get_recovered()[1].get_order_result(),
-        Err(error),
-        "known issue: a recovered duplicate label is reported as expired"
-    );
+    assert_eq!(session.get_recovered()[1].get_order_result(), Err(error),);
 }
 
 #[tokio::test]

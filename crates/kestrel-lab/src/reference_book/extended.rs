@@ -402,6 +402,9 @@ impl ReferenceBook {
                 let next = self.issue_cursor(next);
                 return Ok(OperationResult::Page { orders, next });
             }
+            ExtendedOperation::RecordRejection(reason) => {
+                return Ok(OperationResult::RecordedRejection(reason));
+            }
             ExtendedOperation::FindOrder {
                 session,
                 client_order_id,

@@ -49,7 +49,10 @@ impl ReferenceBook {
         use MarketOperation::{GetClient, GetMarket, ListSessions, ListSymbols};
         match (self.find_restriction(context), operation) {
             (None, _) | (_, Tagged(_) | Mark(_) | GetLease | GetNote(_)) => Ok(()),
-            (_, ListPage { .. } | ListPageStarts { .. } | FindOrder { .. }) => Ok(()),
+            (
+                _,
+                ListPage { .. } | ListPageStarts { .. } | FindOrder { .. } | RecordRejection(_),
+            ) => Ok(()),
             (_, Market(GetClient | GetMarket | ListSessions { .. } | ListSymbols { .. })) => Ok(()),
             (
                 Some(RejectReason::ReadOnly),

@@ -137,6 +137,9 @@ fn generate_version_4_request(random: &mut SmallRng) -> (Authority, Request) {
                 Request::Basic(Operation::ListOrders { start }),
             );
         }
+        3 if client_order_id.0 == 63 => {
+            ExtendedOperation::RecordRejection(kestrel_book::ClientTag::new(b"reason").unwrap())
+        }
         3 => ExtendedOperation::FindOrder {
             session,
             client_order_id,

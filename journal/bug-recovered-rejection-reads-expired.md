@@ -1,0 +1,14 @@
+# A recovered duplicate label is reported as expired
+
+**Found by** a model that tested the Python client.
+
+**Symptom.** A process that recovered a `duplicate_cl_ord_id` rejection saw the reason `expired`.
+
+**Cause.** The client applies that rule, and consumed the request's number with an expiry in the past.
+
+**Fix.** It sends `RecordRejection` instead, whose result is the encoded reason. That covers every rejection by the client itself.
+
+**Test.** `recovered_duplicate_label_keeps_its_reason`.
+
+**Cost.** One more operation in rules version 4. It takes a position, like a read. Under earlier rules the recovered reason is
+`malformed`.
