@@ -46,7 +46,7 @@ fn check_replacement(
     let iter_used = || {
         store
             .iter_sessions()
-            .filter(|session| session.counters.is_tracked && !session.counters.is_unused())
+            .filter(|session| session.counters.is_tracked && session.counters.may_have_reports())
     };
     if iter_used().next().is_some() && !iter_used().any(|session| is_continued(&session)) {
         let old_client = store.header.client.expect("the state has a client");
@@ -105,6 +105,7 @@ pub fn move_to_client<L: ClusterLink>(
     let mut indexes = build_indexes(store);
     for id in store.list_sessions() {
         store.rewind_to_backlog(id);
+        store.change_session(id).counters.is_move_stale = false;
     }
 
     let old_client = store.header.client.expect("the state has a client");
@@ -214,6 +215,7 @@ fn succeed_revoked_key(
             return Err(GatewayError::RevokedOrdersRest(old_client));
         }
         session.skip_unrecorded_reservation();
+        session.counters.is_move_stale = has_later_term;
         if has_later_term {
             // The standby may have begun a day, which the next reset must not begin again.
             session.counters.decisions.sequence_day = None;

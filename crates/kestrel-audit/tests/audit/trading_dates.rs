@@ -264,3 +264,26 @@ fn expiries_of_one_run_pass_through_the_stages_in_parts() {
         "{notices:?}"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a complete day is refused")]
+fn known_issue_day_of_an_earlier_release_needs_the_logs_from_the_previous_close() {
+    let mut venue = Venue::create(BatchKind::Requests(RulesVersion::V3));
+    let schedule = Schedule {
+        open: "09:30".parse().unwrap(),
+        close: "16:00".parse().unwrap(),
+        ..Schedule::default()
+    };
+    venue.append_batch(sign_change(&venue, MarketOperation::SetSchedule(schedule)));
+    venue.export_history("first", true);
+    venue.timestamp = parse_timestamp("2027-01-08T10:00:00Z").unwrap();
+    venue.append_trade();
+
+    let mut options = venue.create_options("second", true);
+    options.targets.csv.positions = Some(venue.get_path("positions"));
+    let result = venue.get_record().export_history(&options, |_| {});
+    assert!(
+        !matches!(result, Err(AuditError::Refused(_))),
+        "known issue: a complete day is refused"
+    );
+}

@@ -163,12 +163,19 @@ pub struct Counters {
     pub has_logged_on_elsewhere: bool,
     /// The cluster lacks the ClOrdID of an open order of release 0.1.0.
     pub has_untagged_orders: bool,
+    /// Another state directory has served `predecessor` after this one.
+    pub is_move_stale: bool,
 }
 
 impl Counters {
     /// Returns whether no trader is known to have logged on, so that a state which arrives later may replace this one.
     pub fn is_unused(&self) -> bool {
         !self.has_logged_on && !self.has_logged_on_elsewhere
+    }
+
+    /// Returns whether the session can have reports. A drop copy has them before its first Logon.
+    pub fn may_have_reports(&self) -> bool {
+        self.is_drop_copy || !self.is_unused()
     }
 
     /// Returns whether the trader has not confirmed a message that the key's events cannot produce again.

@@ -38,7 +38,7 @@ pub struct LeaseNote {
     pub is_unused: bool,
     /// The lowest session of the key that may hold a name. Its note has the next one.
     pub first_session: Option<SessionId>,
-    /// No state from another key has held the lease.
+    /// No current state from another key has held the lease.
     pub lacks_moved_state: bool,
 }
 
@@ -294,7 +294,7 @@ impl Election {
                             &lease,
                             answer.position,
                             was_retired,
-                            &mut store.header,
+                            store,
                             random,
                         )));
                     }
@@ -404,7 +404,7 @@ fn has_precedence(store: &Store, note: &LeaseNote) -> bool {
         && (note.is_unused || note.lacks_moved_state)
         && store
             .iter_sessions()
-            .any(|session| !session.counters.is_unused())
+            .any(|session| session.counters.may_have_reports())
 }
 
 /// Returns whether `store` has moved to the key of `note` from a later key. A copy from an earlier key has moved too.
@@ -423,16 +423,20 @@ fn begin_term(
     lease: &Lease,
     position: Position,
     was_retired: bool,
-    header: &mut Header,
+    store: &mut Store,
     random: &mut StdRng,
 ) -> Term {
+    let is_move_stale = store
+        .iter_sessions()
+        .any(|session| session.counters.is_move_stale);
+    let header = &mut store.header;
     tracing::info!(term = lease.term, "acquired the lease");
     header.term = lease.term;
     header.previous_holder = header.lineage.holder;
     header.lineage.holder = draw_holder(random);
     Term {
         number: lease.term,
-        lacks_moved_state: !header.is_moved
+        lacks_moved_state: (!header.is_moved || is_move_stale)
             && (lease.term == 1 || LeaseNote::from_lease(lease).lacks_moved_state),
         position,
         was_retired,

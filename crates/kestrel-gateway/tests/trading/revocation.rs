@@ -277,13 +277,18 @@ fn drop_copy_gets_news_for_a_time_in_which_its_key_had_no_copies() {
 
 #[test]
 fn stale_directory_that_moves_after_the_current_one_becomes_the_standby() {
+    check_current_directory_serves([1, 0]);
+}
+
+/// Host 0 has the stale directory.
+fn check_current_directory_serves(start_order: [usize; 2]) {
     let mut world = stop_before_a_fill();
     world.start_gateway(1).unwrap();
     assert!(world.try_log_on(ALPHA, 1, true));
     world.stop_gateway(1);
     revoke_and_cancel(&mut world);
     world.hosts[1].config.client = SUCCESSOR;
-    for host_index in [1, 0] {
+    for host_index in start_order {
         world.start_gateway(host_index).unwrap();
         world.run_for(TAKEOVER_DURATION);
     }
@@ -350,4 +355,51 @@ fn rebuilt_drop_copy_forgets_the_orders_from_before_a_confirmed_gap() {
     assert!(world.try_log_on(BETA, COPY_HOST, true));
     world.enter_other_order(Side::Buy, 1, 10);
     world.expect_message_of(BETA, "150=F|37=NONE");
+}
+
+#[test]
+fn stale_directory_that_moves_first_yields_to_the_current_one() {
+    check_current_directory_serves([0, 1]);
+}
+
+/// Returns a world whose stopped drop copy gateway has one copy and no Logon. Its standby, host 2, runs as its successor.
+fn start_standby_of_revoked_drop_copy() -> World {
+    let mut world = World::start();
+    set_drop_copy(&mut world, COPY_CLIENT, true);
+    set_drop_copy(&mut world, SUCCESSOR, true);
+    let config = &mut world.hosts[COPY_HOST].config;
+    config.client = COPY_CLIENT;
+    config.sessions.remove(ALPHA);
+    config.sessions[0].drop_copy = true;
+    world.start_gateway(COPY_HOST).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    enter_untagged_order(&mut world, 0, 1);
+    world.stop_gateway(COPY_HOST);
+    world.get_cluster().revoke_client(COPY_CLIENT);
+
+    world.hosts[COPY_HOST].config.client = SUCCESSOR;
+    let config = world.hosts[COPY_HOST].config.clone();
+    *world.add_host(SUCCESSOR, "UNUSED") = config;
+    world.start_gateway(2).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    world
+}
+
+#[test]
+fn drop_copy_without_a_logon_keeps_its_copies_beside_an_early_standby() {
+    let mut world = start_standby_of_revoked_drop_copy();
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, true));
+    world.expect_message_of(BETA, "150=0|11=0");
+}
+
+#[test]
+#[should_panic(expected = "known issue: neither the copy nor News")]
+fn known_issue_drop_copy_that_loses_its_key_and_its_directory_gets_no_news() {
+    let mut world = start_standby_of_revoked_drop_copy();
+    assert!(world.try_log_on(BETA, 2, true));
+    assert!(
+        !world.traders[BETA].inbox.is_empty(),
+        "known issue: neither the copy nor News"
+    );
 }

@@ -206,6 +206,27 @@ fn converted_state_with_untagged_orders_takes_the_lease_back_from_its_standby() 
 }
 
 #[test]
+#[should_panic(expected = "known issue: the first trader's order is canceled")]
+fn known_issue_other_desk_with_the_same_id_cancels_the_orders_of_a_released_directory() {
+    let fixture = start_sample("gateway-0.3.0");
+    fixture.run("firm drop-copy 7 --off --firm 0");
+    write_sessions(&fixture, "gateway.toml", "client = 7", &["ALPHA"]);
+    let config = fixture.read_file("gateway.toml").replace("ALPHA", "OTHER");
+    write_private_file(&fixture, "gateway.toml", &config);
+    let mut gateway = fixture.spawn("gateway", "gateway.log");
+    wait_until("the gateway has started or failed", || {
+        gateway.0.try_wait().unwrap().is_some()
+            || fixture
+                .read_file("gateway.log")
+                .contains("acquired the lease")
+    });
+    assert!(
+        fixture.run("firm orders --firm 0").contains("REST"),
+        "known issue: the first trader's order is canceled"
+    );
+}
+
+#[test]
 fn directories_of_state_version_3_open_whole() {
     assert_directories_open_whole("gateway-0.2.0", [21, 22, 23], [6, 3], "11=undo");
 }
