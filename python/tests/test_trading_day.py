@@ -129,6 +129,21 @@ def test_asyncio_has_the_same_controls(cluster: Cluster, session_id: int, symbol
     asyncio.run(run_test())
 
 
+def test_drop_copy_reads_an_order_of_an_armed_session(
+    cluster: Cluster, client: Client, session: Session, symbol: str
+) -> None:
+    cluster.run_command("firm", "drop-copy", DROP_COPY_CLIENT, "--firm", 0)
+    with kestrel.connect(cluster.directory, DROP_COPY_CLIENT, request_timeout=TIMEOUT_SECONDS) as observer:
+        copies = observer.subscribe("executions")
+        order = NewOrder(symbol, "sell", 1, Decimal(2), client_order_id=1)
+        client.arm_cancel_on_disconnect(session.get_id())
+        session.execute(order)
+        client.disarm_cancel_on_disconnect(session.get_id(), cancels_orders=True)
+        changes = (copy.change for copy in select_events(copies, kestrel.DropCopy))
+        request = next(select_events(changes, kestrel.CopiedRequest))
+    assert request.operation == order
+
+
 def test_fill_agrees_between_streams_drop_copy_and_export(
     cluster: Cluster, client: Client, session: Session, rival: Session, symbol: str, tmp_path: Path
 ) -> None:

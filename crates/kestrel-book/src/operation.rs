@@ -132,7 +132,8 @@ pub struct NewOrder {
     pub is_short_sale: bool,
     /// Refuses the order with `LeaseLapsed` unless its session has a lease. The client library and the gateway set it for
     /// cancel on disconnect, so that an order that was delayed in the network cannot outlive its sender.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// It is no term of the order, so JSON and Python omit it.
+    #[serde(skip)]
     pub needs_lease: bool,
 }
 

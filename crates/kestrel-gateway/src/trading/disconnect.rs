@@ -32,6 +32,7 @@ pub struct DisconnectState {
 impl Channel {
     /// Cancels the session's orders if a connection has ended since the previous call.
     pub fn cancel_if_disconnected(&mut self, store: &mut SessionStore) {
+        let has_other_trader = self.is_owned_by_other_trader(store);
         let state = &mut self.disconnect;
         let connection = Some((store.logon_count, store.is_logged_on));
         // Another program may have a session that is not configured, so its first check waits for a configuration.
@@ -45,7 +46,7 @@ impl Channel {
         let is_configured = self
             .config
             .as_ref()
-            .is_some_and(|config| config.cancel_on_disconnect);
+            .is_some_and(|config| config.cancel_on_disconnect && !has_other_trader);
         let is_due = match std::mem::replace(&mut state.connection, connection) {
             Some((logon_count, _)) => {
                 let has_unseen_connection =

@@ -180,6 +180,21 @@ fn restart_without_a_session_leaves_none_of_its_resting_or_pending_orders() {
 }
 
 #[test]
+fn setting_of_a_refused_trader_cancels_no_order_of_the_trader_that_owns_its_id() {
+    let mut world = World::start();
+    world
+        .send_message(&format!("D 11=a|{BUY}|38=1"))
+        .expect_message("150=0");
+    let session = &mut world.hosts[0].config.sessions[ALPHA];
+    session.comp_id = "OTHER".into();
+    session.cancel_on_disconnect = true;
+    world.kill_gateway(0);
+    world.start_gateway(0).unwrap();
+    world.run_for(LAPSE_DURATION);
+    expect_order_count(&mut world, 1);
+}
+
+#[test]
 fn lease_of_a_dead_process_cancels_no_order_of_an_unprotected_connection() {
     let mut world = start_with_cancel_on_disconnect();
     world.kill_gateway(0);
