@@ -292,6 +292,7 @@ fn extraction_from_a_series_equals_one_export_and_replaces_no_log() {
 
     let mut options = ExtractOptions {
         logs: venue.list_paths("first.log second.log"),
+        now: Some(venue.timestamp),
         targets: create_targets(&venue, "copy"),
         ..ExtractOptions::default()
     };

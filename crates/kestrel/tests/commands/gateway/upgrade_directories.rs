@@ -228,28 +228,18 @@ fn known_issue_other_desk_with_the_same_id_cancels_the_orders_of_a_released_dire
 
 #[test]
 fn directories_of_state_version_3_open_whole() {
-    assert_directories_open_whole("gateway-0.2.0", [21, 22, 23], [6, 3], "11=undo");
+    assert_directories_open_whole("gateway-0.2.0", [21, 22, 23], [6, 3]);
 }
 
 #[test]
 fn directories_of_state_version_4_open_whole() {
-    // That release reserved MsgSeqNums, which a kill skips. It also dated its ClOrdIDs, and the sample's day has ended.
-    assert_directories_open_whole(
-        "gateway-0.3.0",
-        [28, 29, 30],
-        [20_001, 40_001],
-        "11=undo|37=30",
-    );
+    // That release reserved MsgSeqNums, which a kill skips.
+    assert_directories_open_whole("gateway-0.3.0", [28, 29, 30], [20_001, 40_001]);
 }
 
-/// `positions` are those of the sample's first order, of its replace and of the second order, which `done_fields`
-/// names. `logon_numbers` are the next MsgSeqNums of the trading and the drop copy gateway.
-fn assert_directories_open_whole(
-    sample_name: &str,
-    positions: [u64; 3],
-    logon_numbers: [u64; 2],
-    done_fields: &str,
-) {
+/// `positions` are those of the sample's first order, of its replace and of the second order.
+/// `logon_numbers` are the next MsgSeqNums of the trading and the drop copy gateway.
+fn assert_directories_open_whole(sample_name: &str, positions: [u64; 3], logon_numbers: [u64; 2]) {
     let [rest_id, replace_position, done_id] = positions;
     let fixture = start_sample(sample_name);
     let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
@@ -260,8 +250,9 @@ fn assert_directories_open_whole(
     trader
         .send_message("2 7=3|16=3")
         .expect_message(&format!("34=3|43=Y|17={replace_position}-A|41=first"));
+    // After the sample's day, a finished order answers only to its OrderID.
     trader
-        .send_message(&format!("H {done_fields}|54=1"))
+        .send_message(&format!("H 11=undo|37={done_id}|54=1"))
         .expect_message(&format!("150=I|37={done_id}|39=4"));
     let cancellation = &format!("150=4|11=end|41=rest|37={rest_id}|1=ACCT|14=3|6=7.0000");
     trader
