@@ -14,3 +14,7 @@ with each faster completion. It also limits an envelope's size, and while it is 
 
 **Cost.** After an outage of over 1 s, the window doubles per round trip from at least 4 KiB. The first burst must still drain:
 in one run, the 4,000 orders took 99 s and 2.5 MB.
+
+**Open.** The client sends the first burst, with its copies, before it knows the link's rate
+(`known_issue_first_burst_fits_one_view_of_a_slow_uplink`). The requests are late, and none is lost. A small first window would
+cost every client's first burst several round trips, and was not built. A slow uplink of a relay was not tested.

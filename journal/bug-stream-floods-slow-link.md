@@ -15,3 +15,8 @@ It acknowledges to each replica only what that replica has delivered.
 **Test.** `slow_link_holds_at_most_one_window_of_each_replica`.
 
 **Cost.** One more message for each dropped source. A reply can still wait behind one window of each replica, 3.5 MiB in all.
+
+**Open.** At 2 Mbit/s that is longer than a lease: in one run, a live process's order was canceled after 9 s
+(`known_issue_pages_in_transit_drain_within_a_lease_at_2_megabits`). A replica window that starts at 128 KiB and follows the rate of
+the acknowledgements was built. In one run each, it kept the order at 2 Mbit/s, and lost it after 8 s at 800 kbit/s. It was not kept: it
+only moves the limit, and its effect on bursts over distant links is unmeasured.
