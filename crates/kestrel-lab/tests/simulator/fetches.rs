@@ -1,5 +1,7 @@
 //! A fetch that needs many answers keeps its progress (rule O8).
 
+use std::collections::VecDeque;
+
 use kestrel_lab::simulator::{
     CheckResult, Crash, Endpoint, MessageKind, Packet, Payload, Verdict, World,
 };
@@ -125,5 +127,50 @@ fn view_change_ends_although_a_needed_replica_fetches_the_start_history_over_sev
         let final_sequence = get_running_status(world, victim).final_sequence;
         assert!(final_sequence.0 > sequence.0 + MISSING_BATCH_COUNT as u64);
         Ok(())
+    });
+}
+
+/// The victim receives everything 2 s late, but still hears its peers' heartbeats. Calls `check` with the number of
+/// answers that wait in its links, and the number of its peers.
+fn check_waiting_answers(check: impl Fn(usize, usize)) {
+    run_scenario(|world| {
+        let victim = Endpoint::Node(get_backup(world, 2));
+        world.set_interceptor(move |packet| match packet.payload.get_kind() {
+            _ if packet.target != victim => Verdict::Deliver,
+            MessageKind::Proposal => Verdict::Drop,
+            _ => Verdict::Hold,
+        });
+        complete_requests(world, 1)?;
+        let mut link = VecDeque::from(vec![Vec::new(); 200]);
+        for _ in 0..390 {
+            link.push_back(world.take_held_packets());
+            for packet in link.pop_front().unwrap() {
+                world.inject_packet(packet);
+            }
+            world.run_for(to_duration(10))?;
+        }
+        let packets = link.iter().flatten();
+        let answers = packets
+            .filter(|packet| matches!(packet.payload, Payload::Peer(PeerMessage::History(_))));
+        check(answers.count(), world.get_node_count() - 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn peer_is_not_asked_again_while_its_answer_waits_in_a_slow_link() {
+    check_waiting_answers(|answer_count, peer_count| {
+        assert!((1..=peer_count).contains(&answer_count), "{answer_count}")
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow link carries duplicate answers")]
+fn known_issue_every_peer_sends_the_same_batches_over_a_slow_link() {
+    check_waiting_answers(|answer_count, _| {
+        assert_eq!(
+            answer_count, 1,
+            "known issue: a slow link carries duplicate answers"
+        )
     });
 }

@@ -42,7 +42,7 @@ pub(super) struct Fetcher {
     /// A certificate that `f + 1` peers have claimed, and when. It is replaced once this replica holds one as high.
     claimed_rank: Rank,
     claimed_at: Duration,
-    /// Fetches since the latest [`Self::suspend`].
+    /// Fetches since nothing was missing.
     fetch_count: usize,
     /// The peer that was asked last, and whether its answer is outstanding.
     peer: ReplicaId,
@@ -50,6 +50,8 @@ pub(super) struct Fetcher {
     /// Rises with each timeout, and falls with each answer that arrives in time.
     timeout_count: u32,
     unanswered_counts: [u8; REPLICA_COUNT_MAX],
+    /// When each peer was last asked, unless it has answered since.
+    asked_times: [Option<Duration>; REPLICA_COUNT_MAX],
     /// Set by a state transfer, and extended while runs keep arriving. Transferring each newer checkpoint in turn
     /// would never end if a transfer takes longer than the checkpoint interval.
     prefers_log_until: Duration,
@@ -93,7 +95,6 @@ impl Fetcher {
     /// Fetches nothing until the next [`Self::poll`].
     pub fn suspend(&mut self) {
         self.timeout_count = 0;
-        self.fetch_count = 0;
         self.fetch_at = None;
         self.is_outstanding = false;
     }
@@ -111,6 +112,12 @@ impl Fetcher {
         observation.now - self.claimed_at
     }
 
+    /// Returns whether `peer` has been asked after it sent its latest heartbeat, so that its answer may be waiting in a
+    /// slow link. A further fetch would only add a duplicate to that backlog.
+    fn is_answer_in_transit(&self, id: ReplicaId, peer: &Peer) -> bool {
+        peer.heartbeat.echo_us.map(Duration::from_micros) < self.asked_times[id.to_index()]
+    }
+
     pub fn poll(
         &mut self,
         observation: Observation<'_>,
@@ -126,15 +133,19 @@ impl Fetcher {
         let lag = self.update_lag(observation, conditions.fault_limit);
         let missing_points = consensus.find_missing_points();
         let is_any_peer_useful = !missing_points.is_empty() || consensus.has_unheld_quorum();
-        let sources = peers.iter_others().filter(|(_, peer)| {
+        let sources = peers.iter_others().filter(|(id, peer)| {
             (is_any_peer_useful || is_peer_ahead(peer, observation, conditions))
                 && peer.is_reachable(now, conditions.silence_timeout)
+                && !self.is_answer_in_transit(*id, peer)
         });
         // Taking the peers in turn limits a liar to one timeout per round.
         let Some(source) = sources
             .map(|(id, _)| id)
             .min_by_key(|id| (*id <= self.peer, *id))
         else {
+            if !is_any_peer_useful {
+                self.fetch_count = 0;
+            }
             return self.suspend();
         };
 
@@ -165,6 +176,7 @@ impl Fetcher {
         };
         self.fetch_at = Some(now + timeout_factor * timing.get_fetch_timeout(peers));
         self.peer = source;
+        self.asked_times[source.to_index()] = Some(now);
         self.is_outstanding = true;
         let unanswered_count = &mut self.unanswered_counts[source.to_index()];
         *unanswered_count = UNANSWERED_COUNT_MAX.min(*unanswered_count + 1);
@@ -185,6 +197,7 @@ impl Fetcher {
 
     /// Accepts a `History` or a `CheckpointOffer` only as the answer to a fetch.
     pub fn admit_answer(&mut self, sender: ReplicaId) -> Result<(), Rejection> {
+        self.asked_times[sender.to_index()] = None;
         let unanswered_count = &mut self.unanswered_counts[sender.to_index()];
         *unanswered_count = unanswered_count
             .checked_sub(1)
