@@ -222,7 +222,12 @@ impl Session {
         // The application's timeout ends only its own wait.
         let reader = self.open_reader(Duration::MAX).await?;
         match lookup {
-            Lookup::AllOrders => reader.list_orders(self.get_id()).await,
+            Lookup::AllOrders => {
+                let result = reader.list_orders(self.get_id()).await;
+                // Every resumed session needs this lookup, and most need no other.
+                reader.close_unused_reader();
+                result
+            }
             Lookup::Orders(ids) => reader.find_orders(self.get_id(), ids).await,
         }
     }

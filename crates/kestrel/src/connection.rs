@@ -79,13 +79,23 @@ impl ClientArguments {
 
     /// Resumes the session. Its recovered results are acknowledged with the next one, or once they have been reported.
     pub fn connect(&self) -> anyhow::Result<Connection> {
-        self.connect_session(self.get_session_id())
+        match self.connect_session(self.get_session_id()) {
+            Err(error) if is_session_limit(&error) => {
+                // The session of earlier reads may hold the last share of the quota.
+                let closing = self
+                    .connect_session(READER_SESSION)
+                    .and_then(|reader| reader.close_session());
+                closing.map_err(|_| error)?;
+                self.connect_session(self.get_session_id())
+            }
+            result => result,
+        }
     }
 
     /// Connects for reads. If a session limit refuses their session, it resumes the default one, and leaves its notes.
     pub fn connect_reader(&self) -> anyhow::Result<Connection> {
         let mut connection = match self.connect_session(READER_SESSION) {
-            Err(error) if error.downcast_ref().is_some_and(Error::is_session_limit) => {
+            Err(error) if is_session_limit(&error) => {
                 self.connect_session(self.get_default_session_id())?
             }
             result => result?,
@@ -166,6 +176,10 @@ impl FirmArguments {
         connection.report_recovered_results();
         Ok(connection)
     }
+}
+
+fn is_session_limit(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(Error::is_session_limit)
 }
 
 fn is_read_result(result: &OperationResult) -> bool {
@@ -329,6 +343,7 @@ impl Connection {
         options: RequestOptions,
     ) -> anyhow::Result<Response> {
         self.release_result();
+        self.check_read_capacity(1)?;
         let mut pending = self.session.submit_with(operation, options)?;
         let result = self.runtime.block_on(pending.wait(self.timeout));
         if let Err(error @ Error::OutcomeUnknown { .. }) = result {
@@ -340,6 +355,22 @@ impl Connection {
             delivery::record_result();
         }
         Ok(result?)
+    }
+
+    /// Refuses reads that would leave less than half of the window to the session's orders.
+    fn check_read_capacity(&self, request_count: usize) -> anyhow::Result<()> {
+        if self.is_reader
+            && self.has_unreported_result()
+            && let Some(first) = self.session.get_recovered().first()
+        {
+            let limits = self.config.cluster.get_latest_membership().limits;
+            let held_count = self.session.get_next_number().0 - first.number.0;
+            anyhow::ensure!(
+                held_count + request_count as u64 <= u64::from(limits.session_window / 2),
+                "the sessions quota is full, and the default session holds the note of an earlier request; run `kestrel order resume` first"
+            );
+        }
+        Ok(())
     }
 
     fn release_result(&self) {
@@ -358,6 +389,7 @@ impl Connection {
         operations: &[impl Operation],
     ) -> anyhow::Result<Vec<R>> {
         self.release_result();
+        self.check_read_capacity(operations.len())?;
         let responses = self
             .runtime
             .block_on(self.session.execute_queries(operations))?;

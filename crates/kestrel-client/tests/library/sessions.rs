@@ -478,3 +478,22 @@ async fn explicit_session_keeps_the_result_of_a_mass_cancel() {
     let (_client, session) = fixture.open_session().await;
     assert_eq!(session.get_recovered()[0].number.0, 1);
 }
+
+#[tokio::test]
+async fn resumed_sessions_of_several_clients_keep_no_readers() {
+    let fixture = Fixture::start(|_| {});
+    set_session_quota(&fixture, 10).await;
+    let mut clients = Vec::new();
+
+    for index in 0..12 {
+        let client = connect(&fixture, create_options(TIMEOUT));
+        let session = client
+            .open_session(SessionId(index % 6), Acknowledgement::OnDelivery)
+            .await
+            .unwrap();
+        submit_labeled_order(&session, index.into(), &format!("order-{index}"))
+            .await
+            .unwrap();
+        clients.push(client);
+    }
+}

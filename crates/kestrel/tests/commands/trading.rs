@@ -501,3 +501,49 @@ fn note_that_cannot_be_written_blocks_no_request_and_is_kept() {
     assert_contains(&notes, "note: the earlier request 2 ");
     assert!(!fixture.run("order resume").contains("note:"));
 }
+
+#[test]
+fn session_of_reads_closes_for_an_order_at_a_full_quota() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("firm set-quotas 0 sessions=1 --firm 0");
+    fixture.run("market");
+
+    fixture.run("order buy ACME 1 --price 1");
+
+    assert_contains(&fixture.run("order list"), "ACME");
+}
+
+#[test]
+fn reads_behind_a_note_leave_half_of_the_window() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("firm set-quotas 0 sessions=1 --firm 0");
+    let key = kestrel_config::load_key_file(&fixture.get_path("clients/client-0.key")).unwrap();
+    let client = fixture.connect_with_key(kestrel_client::ClientId(0), std::sync::Arc::new(key));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .build();
+    runtime.unwrap().block_on(async {
+        let id = kestrel_client::SessionId(1_000_000_000);
+        let session = client
+            .open_session(id, kestrel_client::Acknowledgement::Explicit)
+            .await
+            .unwrap();
+        let operation = kestrel_book::Operation::MassCancel {
+            symbol: None,
+            side: None,
+            start: None,
+        };
+        (0..2100).for_each(|_| session.submit(&operation).unwrap().discard());
+        session.execute(&operation).await.unwrap();
+        client.close().await;
+    });
+
+    let output = fixture.create_command("market").output().unwrap();
+
+    assert_contains(
+        &String::from_utf8_lossy(&output.stderr),
+        "kestrel order resume",
+    );
+    fixture.run("order resume");
+    fixture.run("market");
+}
