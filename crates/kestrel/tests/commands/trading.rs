@@ -513,8 +513,8 @@ fn session_of_reads_closes_for_an_order_at_a_full_quota() {
     assert_contains(&fixture.run("order list"), "ACME");
 }
 
-#[test]
-fn reads_behind_a_note_leave_half_of_the_window() {
+/// Client 0 is at its `sessions` quota, and notes take half of its default session's window.
+fn start_cluster_with_notes() -> Fixture {
     let fixture = Fixture::create_cluster(4).start();
     fixture.run("firm set-quotas 0 sessions=1 --firm 0");
     let key = kestrel_config::load_key_file(&fixture.get_path("clients/client-0.key")).unwrap();
@@ -537,6 +537,24 @@ fn reads_behind_a_note_leave_half_of_the_window() {
         session.execute(&operation).await.unwrap();
         client.close().await;
     });
+
+    fixture
+}
+
+#[test]
+#[should_panic(expected = "known issue: reads need order resume")]
+fn known_issue_reads_continue_behind_notes_at_a_full_quota() {
+    let fixture = start_cluster_with_notes();
+    let output = fixture.create_command("market").output().unwrap();
+    assert!(
+        output.status.success(),
+        "known issue: reads need order resume"
+    );
+}
+
+#[test]
+fn reads_behind_a_note_leave_half_of_the_window() {
+    let fixture = start_cluster_with_notes();
 
     let output = fixture.create_command("market").output().unwrap();
 
