@@ -401,10 +401,16 @@ impl Election {
 /// that moves after the current state has no precedence.
 fn has_precedence(store: &Store, note: &LeaseNote) -> bool {
     store.header.is_moved
-        && (note.is_unused || note.lacks_moved_state)
+        && (note.is_unused && !is_move_stale(store) || note.lacks_moved_state)
         && store
             .iter_sessions()
             .any(|session| session.counters.may_have_reports())
+}
+
+fn is_move_stale(store: &Store) -> bool {
+    store
+        .iter_sessions()
+        .any(|session| session.counters.is_move_stale)
 }
 
 /// Returns whether `store` has moved to the key of `note` from a later key. A copy from an earlier key has moved too.
@@ -426,9 +432,7 @@ fn begin_term(
     store: &mut Store,
     random: &mut StdRng,
 ) -> Term {
-    let is_move_stale = store
-        .iter_sessions()
-        .any(|session| session.counters.is_move_stale);
+    let is_move_stale = is_move_stale(store);
     let header = &mut store.header;
     tracing::info!(term = lease.term, "acquired the lease");
     header.term = lease.term;

@@ -362,8 +362,8 @@ fn stale_directory_that_moves_first_yields_to_the_current_one() {
     check_current_directory_serves([0, 1]);
 }
 
-/// Returns a world whose stopped drop copy gateway has one copy and no Logon. Its standby, host 2, runs as its successor.
-fn start_standby_of_revoked_drop_copy() -> World {
+/// Returns a world whose stopped drop copy gateway has one copy and no Logon. Host 2 is its stopped standby.
+fn stop_drop_copy_without_logon() -> World {
     let mut world = World::start();
     set_drop_copy(&mut world, COPY_CLIENT, true);
     set_drop_copy(&mut world, SUCCESSOR, true);
@@ -375,11 +375,16 @@ fn start_standby_of_revoked_drop_copy() -> World {
     world.run_for(TAKEOVER_DURATION);
     enter_untagged_order(&mut world, 0, 1);
     world.stop_gateway(COPY_HOST);
-    world.get_cluster().revoke_client(COPY_CLIENT);
-
-    world.hosts[COPY_HOST].config.client = SUCCESSOR;
     let config = world.hosts[COPY_HOST].config.clone();
-    *world.add_host(SUCCESSOR, "UNUSED") = config;
+    *world.add_host(COPY_CLIENT, "UNUSED") = config;
+    world
+}
+
+fn start_standby_of_revoked_drop_copy(mut world: World) -> World {
+    world.get_cluster().revoke_client(COPY_CLIENT);
+    for host_index in [COPY_HOST, 2] {
+        world.hosts[host_index].config.client = SUCCESSOR;
+    }
     world.start_gateway(2).unwrap();
     world.run_for(TAKEOVER_DURATION);
     world
@@ -387,7 +392,7 @@ fn start_standby_of_revoked_drop_copy() -> World {
 
 #[test]
 fn drop_copy_without_a_logon_keeps_its_copies_beside_an_early_standby() {
-    let mut world = start_standby_of_revoked_drop_copy();
+    let mut world = start_standby_of_revoked_drop_copy(stop_drop_copy_without_logon());
     world.start_gateway(COPY_HOST).unwrap();
     assert!(world.try_log_on(BETA, COPY_HOST, true));
     world.expect_message_of(BETA, "150=0|11=0");
@@ -396,10 +401,22 @@ fn drop_copy_without_a_logon_keeps_its_copies_beside_an_early_standby() {
 #[test]
 #[should_panic(expected = "known issue: neither the copy nor News")]
 fn known_issue_drop_copy_that_loses_its_key_and_its_directory_gets_no_news() {
-    let mut world = start_standby_of_revoked_drop_copy();
+    let mut world = start_standby_of_revoked_drop_copy(stop_drop_copy_without_logon());
     assert!(world.try_log_on(BETA, 2, true));
     assert!(
         !world.traders[BETA].inbox.is_empty(),
         "known issue: neither the copy nor News"
     );
+}
+
+#[test]
+fn stale_drop_copy_without_a_logon_becomes_the_standby() {
+    let mut world = stop_drop_copy_without_logon();
+    world.start_gateway(2).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    world.stop_gateway(2);
+    let mut world = start_standby_of_revoked_drop_copy(world);
+    world.start_gateway(COPY_HOST).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    assert_eq!(get_states(&world)[COPY_HOST], "standby");
 }
