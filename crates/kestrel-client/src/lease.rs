@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::background::Task;
 use crate::protected_orders::{encode_with_lease_flag, is_order_entry};
+use crate::results::SharedSession;
 use crate::{
     Client, Error, NotSent, Operation, Pending, Rejection, RequestNumber, Response, Session,
     SessionError, SessionId, UnknownCause,
@@ -20,9 +21,10 @@ use crate::{
 
 /// The book's shortest lease allows for this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-/// How long an ending that cancels the orders waits for the session's earlier requests. It is then sent at once, and
-/// again after those requests.
+/// How long an ending that cancels the orders waits for the session's earlier requests. It then cancels the orders so far.
 const CANCELLATION_DELAY_MAX: Duration = Duration::from_secs(1);
+/// A session with unreceived results that completes no request during this many renewals waits for its application.
+const STALLED_RENEWAL_COUNT: u64 = 3;
 /// The renewals use the protected session's id plus this offset, modulo 2^32. They thus take no request number from the
 /// orders and do not wait behind them, and only processes that protect the same session shut each other out.
 /// It is 2^32 divided by the golden ratio, because the ids that applications choose often differ by round numbers.
@@ -58,6 +60,10 @@ struct LeaseState {
     first_number: AtomicU64,
     /// It has been ended, or its arming was dropped, and its last request has not been submitted.
     is_ending: AtomicBool,
+    /// Its ending will cancel the orders again, which would include those that are submitted now.
+    refuses_orders: AtomicBool,
+    /// The number of renewals that the cluster has answered.
+    renewal_count: AtomicU64,
     /// Set when it leaves the table.
     removal: SetOnce<()>,
 }
@@ -86,12 +92,16 @@ impl LeaseTable {
         self.leases.lock().expect("no holder of the lock panics")
     }
 
-    fn find_held_lease(&self, session: SessionId) -> Option<Arc<LeaseState>> {
+    fn find_first_lease(&self, session: SessionId) -> Option<Arc<LeaseState>> {
         if !self.has_armed.load(Ordering::Relaxed) {
             return None;
         }
-        let state = self.lock_leases().get(&session)?.first().cloned();
-        state.filter(|state| state.is_held.load(Ordering::Relaxed))
+        self.lock_leases().get(&session)?.first().cloned()
+    }
+
+    fn find_held_lease(&self, session: SessionId) -> Option<Arc<LeaseState>> {
+        self.find_first_lease(session)
+            .filter(|state| state.is_held.load(Ordering::Relaxed))
     }
 
     pub fn has_lease(&self, session: SessionId) -> bool {
@@ -104,8 +114,17 @@ impl LeaseTable {
         session: SessionId,
         operation: &impl Operation,
     ) -> Result<(), NotSent> {
-        let lease = self.find_held_lease(session);
-        match lease.and_then(|state| state.first_loss.get().copied()) {
+        let loss = self.find_first_lease(session).and_then(|state| {
+            if state.is_held.load(Ordering::Relaxed) {
+                state.first_loss.get().copied()
+            } else {
+                state
+                    .refuses_orders
+                    .load(Ordering::Relaxed)
+                    .then_some(LeaseLoss::Lapsed)
+            }
+        });
+        match loss {
             Some(loss) if is_order_entry(&encode_book_operation(operation)) => {
                 Err(NotSent::LeaseLost(session, loss))
             }
@@ -263,6 +282,75 @@ impl Renewer {
             })
     }
 
+    /// Waits until only the application can let `session` continue, because its unreceived results fill a quota.
+    async fn wait_for_stall(&self, session: &SharedSession) {
+        let get_renewal_count = || self.state.renewal_count.load(Ordering::Relaxed);
+        let (mut last_completed, mut start_count) = (None, get_renewal_count());
+        loop {
+            let (completed, released) = {
+                let results = session.lock_results();
+                (
+                    results.get_completed_through(),
+                    results.get_released_through(),
+                )
+            };
+            if last_completed != Some(completed) || released >= completed {
+                (last_completed, start_count) = (Some(completed), get_renewal_count());
+            } else if get_renewal_count() >= start_count + STALLED_RENEWAL_COUNT {
+                return;
+            }
+            tokio::time::sleep(RENEWAL_INTERVAL / 2).await;
+        }
+    }
+
+    /// Ends the lease after the requests of `session` before `end`.
+    async fn end_after_requests(
+        self,
+        session: &SharedSession,
+        end: RequestNumber,
+        cancels_orders: bool,
+    ) -> Result<Response, Error> {
+        let mut completion =
+            poll_fn(|context| session.lock_results().poll_completion(end, context.waker()));
+        if !cancels_orders {
+            tokio::select! {
+                () = completion => {}
+                () = self.wait_for_stall(session) => {}
+            }
+            return self.finish_ending(false)?.await;
+        }
+        if tokio::time::timeout(CANCELLATION_DELAY_MAX, &mut completion)
+            .await
+            .is_ok()
+        {
+            return self.finish_ending(true)?.await;
+        }
+
+        // After an ending, the book refuses the orders that need the lease. Those from before the arming need a second
+        // cancellation, and until then the lease, in case the process dies.
+        let first_number = RequestNumber(self.state.first_number.load(Ordering::Relaxed));
+        let has_earlier_requests = session
+            .lock_results()
+            .poll_completion(first_number.min(end), Waker::noop())
+            .is_pending();
+        let cancellation = self.update_leases(|_, _| {
+            self.state
+                .refuses_orders
+                .store(has_earlier_requests, Ordering::Relaxed);
+            self.submit_end(true)
+        })?;
+        if has_earlier_requests {
+            self.submit_renewal(true)?.discard();
+        }
+        let has_failed = cancellation
+            .await
+            .and_then(|response| response.get_book_result())
+            .is_err();
+        completion.await;
+        self.finish_ending(has_earlier_requests || has_failed)?
+            .await
+    }
+
     async fn run_renewals(self) {
         let mut submitted_at = Instant::now();
         let mut has_lapsed = false;
@@ -276,7 +364,7 @@ impl Renewer {
             match result {
                 _ if has_lapsed && self.state.is_ending.load(Ordering::Relaxed) => return,
                 _ if has_lapsed => self.report_loss(LeaseLoss::Lapsed),
-                Ok(_) => {}
+                Ok(_) => _ = self.state.renewal_count.fetch_add(1, Ordering::Relaxed),
                 Err(Error::Rejected(rejection)) => self.report_loss(LeaseLoss::Rejected(rejection)),
                 Err(
                     Error::NotSent(NotSent::SessionFailed(error))
@@ -336,11 +424,17 @@ impl Client {
             arming: None,
         };
 
-        let arming = lease.arming.insert(renewer.submit_renewal(true)?);
-        let result = arming
-            .peek_result(request_timeout)
-            .await?
-            .get_book_result()?;
+        // The first request leaves an earlier holder's deadline as it is, in case this call is dropped.
+        let mut may_arm = true;
+        loop {
+            let arming = lease.arming.insert(renewer.submit_renewal(may_arm)?);
+            may_arm = match arming.peek_result(request_timeout).await?.get_book_result() {
+                Ok(OperationResult::SessionLeaseExtended) if may_arm => false,
+                Ok(_) => break,
+                Err(Error::Rejected(Rejection::Book(RejectReason::LeaseLapsed))) => true,
+                Err(error) => return Err(error),
+            };
+        }
         lease.arming = None;
         let protected_session = self.lock_sessions().get(&session).cloned();
         let first_number =
@@ -350,10 +444,6 @@ impl Client {
             .first_number
             .store(first_number, Ordering::Relaxed);
         renewer.replace_earlier_leases()?;
-        // The call can no longer be dropped, so the earlier holder's lease gets this call's timeout.
-        if result == OperationResult::SessionLeaseExtended {
-            renewer.submit_renewal(false)?.discard();
-        }
         self.get_tasks().spawn_task(renewer.run_renewals());
         Ok(lease)
     }
@@ -431,19 +521,9 @@ impl SessionLease {
                 client.get_tasks().spawn_task(async move { pending?.await })
             }
             Some((session, end)) => client.get_tasks().spawn_task(async move {
-                let mut completion =
-                    poll_fn(|context| session.lock_results().poll_completion(end, context.waker()));
-                if cancels_orders
-                    && tokio::time::timeout(CANCELLATION_DELAY_MAX, &mut completion)
-                        .await
-                        .is_err()
-                {
-                    renewer
-                        .update_leases(|_, _| renewer.submit_end(true))?
-                        .discard();
-                }
-                completion.await;
-                renewer.finish_ending(cancels_orders)?.await
+                renewer
+                    .end_after_requests(&session, end, cancels_orders)
+                    .await
             }),
         };
 

@@ -220,6 +220,10 @@ impl Results {
         RequestNumber(acknowledged_through + u64::from(session_window) + 1)
     }
 
+    pub fn get_completed_through(&self) -> RequestNumber {
+        RequestNumber(self.completed_through)
+    }
+
     pub fn get_released_through(&self) -> RequestNumber {
         RequestNumber(self.released_through)
     }

@@ -310,29 +310,7 @@ async fn key_of_small_order_is_not_sent_for_registration() {
 #[tokio::test]
 async fn refusal_by_the_primary_is_named_at_once_and_in_the_timeout() {
     let fixture = Fixture::start(|_| {});
-    let firm = ReplicaId(0);
-    let firm_key = fixture
-        .directory
-        .load_firm_key(&fixture.config, firm)
-        .unwrap();
-    let endpoints = Endpoints::from_config(&fixture.config);
-    let firm_client = Client::connect(
-        endpoints,
-        ClientId::from_firm(firm),
-        Arc::new(firm_key),
-        Options::default(),
-    )
-    .unwrap();
-    let firm_session = firm_client
-        .open_session(SessionId(1), Acknowledgement::OnDelivery)
-        .await
-        .unwrap();
-    let set_quota = AdminOperation::SetClientQuota {
-        client: ClientId(0),
-        resource: Resource::LogBytesPerSecond,
-        value: 32 << 10,
-    };
-    firm_session.execute(&set_quota).await.unwrap();
+    set_client_quota(&fixture, Resource::LogBytesPerSecond, 32 << 10).await;
 
     let (client, session) = fixture.open_session().await;
     send_order(&session, Side::Buy).await;
@@ -377,4 +355,35 @@ async fn request_that_cannot_be_sent_is_refused_before_it_waits_for_a_lookup() {
     assert!(matches!(result, Err(Error::NotSent(NotSent::Labels(_)))));
     let response = session.execute(&create_order(2)).await.unwrap();
     assert_eq!(response.number, RequestNumber(2));
+}
+
+/// Sets a quota of client 0 with the key of its firm.
+async fn set_client_quota(
+    fixture: &Fixture,
+    resource: kestrel_protocol::quota::Resource,
+    value: u64,
+) {
+    let firm = ReplicaId(0);
+    let firm_key = fixture
+        .directory
+        .load_firm_key(&fixture.config, firm)
+        .unwrap();
+    let endpoints = Endpoints::from_config(&fixture.config);
+    let firm_client = Client::connect(
+        endpoints,
+        ClientId::from_firm(firm),
+        Arc::new(firm_key),
+        Options::default(),
+    )
+    .unwrap();
+    let firm_session = firm_client
+        .open_session(SessionId(1), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    let set_quota = AdminOperation::SetClientQuota {
+        client: ClientId(0),
+        resource,
+        value,
+    };
+    firm_session.execute(&set_quota).await.unwrap();
 }

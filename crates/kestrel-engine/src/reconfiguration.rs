@@ -126,6 +126,23 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         }
     }
 
+    /// Discards the pending approvals of market rules, quotas and limits. The rules before version 4 kept them when a quorum
+    /// changed the same setting.
+    pub(super) fn discard_earlier_setting_approvals(&mut self) {
+        let is_stale = |pending: AdminOperation<'_>| match pending {
+            AdminOperation::WithdrawChange(
+                QuorumChange::SetQuota { .. } | QuorumChange::SetLimits(_),
+            ) => true,
+            AdminOperation::Withdraw { operation } => {
+                S::supersedes(operation, operation, RulesVersion::V4)
+            }
+            _ => false,
+        };
+        self.state
+            .approvals
+            .remove_stale_operations(is_stale, self.undo);
+    }
+
     pub(super) fn change_limits(&mut self, changes: &LimitChanges) -> Result<(), AdminError> {
         let limits = changes.apply_to(&self.state.configuration.limits)?;
         self.update_configuration(|configuration| {

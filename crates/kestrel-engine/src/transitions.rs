@@ -29,6 +29,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             {
                 self.complete_earlier_suspensions();
                 self.discard_earlier_member_approvals();
+                self.discard_earlier_setting_approvals();
             }
             self.update_configuration(|configuration| configuration.rules_version = version);
         }

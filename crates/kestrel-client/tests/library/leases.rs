@@ -2,6 +2,7 @@
 
 use kestrel_book::{ClientTag, MarketOperation, OperationResult, TaggedOperation};
 use kestrel_client::{LeaseLoss, Session, SessionLease};
+use kestrel_protocol::quota::Resource;
 
 use super::*;
 
@@ -313,4 +314,126 @@ async fn known_issue_session_with_the_id_of_the_renewals_ends_the_lease() {
         lease.end(false).await.is_ok(),
         "known issue: another process's session ends the lease"
     );
+}
+
+/// Returns a session, and another one of its client, under a log quota of about 130 requests of `submit_backlog` per second.
+async fn open_throttled_sessions(fixture: &Fixture) -> (Client, Session, Session) {
+    set_client_quota(fixture, Resource::LogBytesPerSecond, 32 << 10).await;
+    let (client, session) = fixture.open_session().await;
+    let observer = client
+        .open_session(SessionId(1234), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    (client, session, observer)
+}
+
+fn submit_backlog(session: &Session, request_count: usize) {
+    (0..request_count).for_each(|_| {
+        session
+            .submit(&kestrel_client::RawOperation(&[0; 250]))
+            .unwrap()
+            .discard()
+    });
+}
+
+#[tokio::test]
+async fn delayed_canceling_ending_keeps_a_later_order() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session, observer) = open_throttled_sessions(&fixture).await;
+    let lease = arm_lease(&client, &session).await;
+    submit_backlog(&session, 700);
+    drop(lease.end(true));
+    wait_for_lease_state(&observer, false).await;
+
+    session.execute(&create_order(1)).await.unwrap();
+    // An arming waits for the ending.
+    let _lease = arm_lease(&client, &session).await;
+    assert_eq!(session.cancel_orders(None, None).await, Ok(1));
+}
+
+#[tokio::test]
+async fn canceling_ending_behind_unprotected_requests_keeps_the_lease_and_refuses_orders() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session, observer) = open_throttled_sessions(&fixture).await;
+    session.execute(&create_order(1)).await.unwrap();
+    submit_backlog(&session, 4000);
+    drop(arm_lease(&client, &session).await.end(true));
+    // Each round trip waits for a part of the backlog, so one result must show both the cancellation and the lease.
+    let operation = MarketOperation::ListSessions {
+        start: session.get_id(),
+    };
+    let cancellation = async {
+        loop {
+            let result = observer
+                .execute(&operation)
+                .await
+                .unwrap()
+                .get_book_result();
+            if let Ok(OperationResult::Sessions { sessions, .. }) = result
+                && sessions
+                    .iter()
+                    .any(|entry| entry.has_lease && entry.order_count == 0)
+            {
+                break;
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, cancellation).await.unwrap();
+
+    let error = session.submit(&create_order(2)).err();
+    assert_eq!(
+        error,
+        Some(NotSent::LeaseLost(session.get_id(), LeaseLoss::Lapsed).into())
+    );
+}
+
+/// Ends a lease behind more unreceived orders than the result quota holds, and returns how many of them are rejected.
+async fn end_lease_at_result_quota() -> usize {
+    let fixture = Fixture::start(|_| {});
+    set_client_quota(&fixture, Resource::CachedResults, 1024).await;
+    let (client, session) = fixture.open_session().await;
+    let lease = arm_lease(&client, &session).await;
+    let requests = Vec::from_iter((0..2000).map(|id| session.submit(&create_order(id)).unwrap()));
+    assert_eq!(lease.end(false).await, Ok(()));
+
+    let mut rejected_count = 0;
+    for pending in requests {
+        rejected_count += usize::from(
+            pending
+                .await
+                .and_then(|response| response.get_order_result())
+                .is_err(),
+        );
+    }
+    rejected_count
+}
+
+#[tokio::test]
+async fn ending_does_not_wait_for_orders_that_a_result_quota_defers() {
+    assert!(end_lease_at_result_quota().await < 2000);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: orders beyond the quota are rejected")]
+async fn known_issue_ending_at_a_result_quota_gets_the_deferred_orders_rejected() {
+    assert_eq!(
+        end_lease_at_result_quota().await,
+        0,
+        "known issue: orders beyond the quota are rejected"
+    );
+}
+
+#[tokio::test]
+async fn arming_returns_after_its_timeout_has_replaced_that_of_an_earlier_holder() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    drop(arm_lease(&client, &session).await);
+    let _lease = client
+        .arm_cancel_on_disconnect(session.get_id(), Duration::ZERO)
+        .await
+        .unwrap();
+    client.close().await;
+
+    let (_client, session) = fixture.open_session().await;
+    wait_for_lease_state(&session, false).await;
 }

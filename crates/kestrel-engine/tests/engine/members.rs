@@ -413,6 +413,27 @@ fn upgrade_discards_the_pending_approvals_about_a_member_that_has_changed() {
 }
 
 #[test]
+fn upgrade_discards_the_pending_approvals_of_a_setting() {
+    let mut fixture = Fixture::create(
+        create_cluster(Limits::default()),
+        BatchKind::Requests(RulesVersion::V3),
+    );
+    let create_quota = |value| QuorumChange::SetQuota {
+        firm: ReplicaId(1),
+        resource: Resource::Sessions,
+        value,
+    };
+    approve_as_firm(&mut fixture, 1, create_quota(500));
+    approve_as_quorum(&mut fixture, create_quota(400), None);
+    start_view(&mut fixture, View(1));
+
+    assert_eq!(
+        approve_as_firm(&mut fixture, 2, create_quota(500)),
+        create_pending(0, &[2])
+    );
+}
+
+#[test]
 fn reinstatement_cannot_activate_a_firm_key_that_is_being_replaced() {
     let mut fixture = Fixture::new(Limits::default());
     let reinstatement = QuorumChange::Reinstate(get_firm_client(0));

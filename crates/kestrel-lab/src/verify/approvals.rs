@@ -104,6 +104,18 @@ impl Approvals {
         }
     }
 
+    pub fn remove_setting_changes(&mut self) {
+        for approvals in &mut self.pending {
+            approvals.retain(|subject, _| match subject {
+                Subject::Change(bytes) => !matches!(
+                    codec::decode(bytes),
+                    Ok(QuorumChange::SetQuota { .. } | QuorumChange::SetLimits(_))
+                ),
+                Subject::Operation(_) => !subject.supersedes(subject, RulesVersion::V4),
+            });
+        }
+    }
+
     pub fn remove_firm(&mut self, firm: ReplicaId) {
         self.pending[firm.to_index()].clear();
     }

@@ -172,7 +172,8 @@ impl Registry {
         }
     }
 
-    pub fn discard_earlier_member_approvals(&mut self, cluster: &Cluster) {
+    pub fn discard_earlier_approvals(&mut self, cluster: &Cluster) {
+        self.approvals.remove_setting_changes();
         for firm in cluster.iter_replicas() {
             if self.members.entries[firm.to_index()].member
                 != cluster.genesis.members[firm.to_index()]

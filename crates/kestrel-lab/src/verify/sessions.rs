@@ -178,8 +178,7 @@ impl SessionRules {
             self.set_default_quotas(rules_version, handler.get_book_mut());
         }
         if self.rules_version < RulesVersion::V4 && rules_version >= RulesVersion::V4 {
-            self.registry
-                .discard_earlier_member_approvals(&self.cluster);
+            self.registry.discard_earlier_approvals(&self.cluster);
             if let Some(book) = handler.get_book_mut() {
                 apply_changes(book, self.registry.list_upgrade_changes());
             }
