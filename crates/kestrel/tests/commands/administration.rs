@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kestrel_book::{Book, ClientOrderId, NewOrder, Operation, Quantity, Side};
 use kestrel_client::{Acknowledgement, ClientId, Error, SessionError, SessionId, UnknownCause};
@@ -10,11 +11,17 @@ use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::crypto::{
     Digest, PublicKey, SecretKey, Signature, SignatureCheck, Signer, Verifier,
 };
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::envelope::{Envelope, Submission};
+use kestrel_protocol::ids::{ReplicaId, Sequence, View};
+use kestrel_protocol::message::client::{Attach, RouteId, ToReplica};
 use kestrel_replica::{Server, ServerOptions};
+use kestrel_transport::{Dialer, Target};
+use mio::{Events, Poll, Token};
 use serde_json::json;
 
-use crate::fixture::{Fixture, TIMEOUT, assert_contains};
+use crate::audit::trade_past_checkpoint;
+use crate::fixture::{Fixture, TIMEOUT, assert_contains, join_output, wait_until};
+use crate::upgrade::open_store;
 
 /// Runs `firm approve` as firms 0 to 2, which are a quorum of four, and returns the last output.
 pub fn approve_as_quorum(fixture: &Fixture, change: &str) -> String {
@@ -226,6 +233,8 @@ async fn running_client_gets_an_error_when_the_cluster_has_lost_its_completed_re
     assert_eq!(session.execute(&create_order(1)).await.unwrap().number.0, 1);
 }
 
+const INVALID_SIGNATURE: Signature = Signature([7; 64]);
+
 /// A client key with valid MACs and invalid signatures.
 struct InvalidSigner(SecretKey);
 
@@ -235,7 +244,7 @@ impl Signer for InvalidSigner {
     }
 
     fn sign(&self, _: &Digest) -> Signature {
-        Signature([7; 64])
+        INVALID_SIGNATURE
     }
 
     fn derive_shared_secret(&self, other: &PublicKey) -> Option<[u8; 32]> {
@@ -252,16 +261,23 @@ impl Verifier for AcceptingVerifier {
     }
 }
 
-/// Leaves a resting order of client 1 with an invalid signature in the history of the stopped replicas.
-pub async fn order_invalid_signature(fixture: &Fixture) {
+/// Runs the replicas with an [`AcceptingVerifier`] until the result is dropped.
+fn start_accepting_servers(fixture: &Fixture) -> Vec<Server> {
     let directory = fixture.get_directory();
     let config = fixture.load_config();
-    let _servers = Vec::from_iter((0..4).map(ReplicaId).map(|id| {
+    Vec::from_iter((0..4).map(ReplicaId).map(|id| {
         let mut options = ServerOptions::load(&directory, id, &Default::default()).unwrap();
         let cluster = Cluster::new(config.cluster.genesis.clone(), Arc::new(AcceptingVerifier));
         options.cluster = Arc::new(cluster.unwrap());
         Server::start::<Book>(options).unwrap()
-    }));
+    }))
+}
+
+/// Leaves a resting order of client 1 with an invalid signature in the history of the stopped replicas.
+pub async fn order_invalid_signature(fixture: &Fixture) {
+    let directory = fixture.get_directory();
+    let config = fixture.load_config();
+    let _servers = start_accepting_servers(fixture);
 
     let key = InvalidSigner(directory.load_client_key(&config, ClientId(1)).unwrap());
     let client = fixture.connect_with_key(ClientId(1), Arc::new(key));
@@ -303,4 +319,100 @@ async fn quorum_suspends_only_a_client_with_an_invalid_signature_in_the_final_hi
     );
     fixture.run("order buy ACME 5 --price 10 --client 1");
     fixture.expect_failure("firm approve suspend 1 --firm 0", "was reinstated");
+}
+
+/// Returns the readable final envelopes of `replica` that an [`InvalidSigner`] has signed.
+fn list_invalid_envelopes(fixture: &Fixture, replica: u16) -> Vec<(Sequence, Envelope)> {
+    let store = open_store(fixture, ReplicaId(replica));
+    let runs = store.read_final_runs().into_iter().flatten();
+    let mut envelopes = Vec::new();
+    for batch in runs.map_while(Result::ok).flat_map(|run| run.batches) {
+        for envelope in &batch.envelopes {
+            if *envelope.get_signature() == INVALID_SIGNATURE {
+                envelopes.push((batch.get_sequence(), envelope.clone()));
+            }
+        }
+    }
+    envelopes
+}
+
+/// Sends `envelope` with its original MACs to every replica until `is_ordered`.
+fn replay_envelope(fixture: &Fixture, envelope: &Envelope, is_ordered: impl Fn() -> bool) {
+    let config = fixture.load_config();
+    let (cluster, client) = (&config.cluster, envelope.get_client());
+    let client_key = fixture
+        .get_directory()
+        .load_client_key(&config, client)
+        .unwrap();
+    let mut routes = Vec::from_iter(cluster.iter_replicas().map(|id| {
+        let key = cluster.get_replica_key(id).unwrap();
+        let address = config.replica_addresses[id.to_index()].resolve().unwrap();
+        let dialer = Dialer::new(address, Target::Replica { key }, cluster.id, Token(0));
+        let secret = client_key.derive_shared_secret(&key).unwrap();
+        let mac_key = cluster.derive_mac_key(&secret, client, id);
+        (Poll::new().unwrap(), dialer, mac_key)
+    }));
+    let macs = routes.iter().map(|(.., key)| envelope.compute_mac(key));
+    let submission = Submission::new(envelope.clone(), macs.collect());
+
+    let mut events = Events::with_capacity(4);
+    wait_until("the replay is ordered", || {
+        for (view, (poll, dialer, mac_key)) in (0..).map(View).zip(&mut routes) {
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| dialer.handle_event(event));
+            dialer.poll(poll.registry(), Instant::now());
+            if let Some(link) = dialer.get_link() {
+                let attach = Attach::new(client, RouteId::Direct, mac_key, link.get_id());
+                link.queue_message(&ToReplica::Attach(attach)).unwrap();
+                let submit = ToReplica::Submit {
+                    view,
+                    hints: Default::default(),
+                    submission: submission.clone(),
+                };
+                link.queue_message(&submit).unwrap();
+                link.flush().unwrap();
+            }
+        }
+        is_ordered()
+    });
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replay counts as new evidence")]
+async fn known_issue_replayed_invalid_envelope_is_new_evidence_once_the_original_is_pruned() {
+    let fixture = Fixture::create_cluster_with_checkpoints();
+    order_invalid_signature(&fixture).await;
+    let mut fixture = fixture.start();
+    fixture.run("order buy ACME 5 --price 9 --client 2 --receipt receipt");
+    wait_until("a quorum holds the evidence", || {
+        (0..3).all(|id| !list_invalid_envelopes(&fixture, id).is_empty())
+    });
+    approve_as_quorum(&fixture, "suspend 1");
+    approve_as_quorum(&fixture, "reinstate 1");
+
+    let (sequence, envelope) = list_invalid_envelopes(&fixture, 0).pop().unwrap();
+    let stable_sequence = Sequence(trade_past_checkpoint(&fixture, sequence.0));
+    (0..4).for_each(|id| fixture.stop_replica(id));
+    let store = open_store(&fixture, ReplicaId(0));
+    let report = store.prune(Sequence(u64::MAX)).unwrap().unwrap();
+    assert!(report.base_sequence >= stable_sequence);
+
+    let servers = start_accepting_servers(&fixture);
+    replay_envelope(&fixture, &envelope, || {
+        (0..2).all(|id| {
+            let latest = list_invalid_envelopes(&fixture, id).pop();
+            latest.is_some_and(|(sequence, _)| sequence > report.base_sequence)
+        })
+    });
+    drop(servers);
+
+    let fixture = fixture.start();
+    // Firm 1 has not pruned the original.
+    fixture.expect_failure("firm approve suspend 1 --firm 1", "was reinstated");
+    let output = fixture.collect_output("firm approve suspend 1 --firm 0");
+    assert!(
+        !output.status.success(),
+        "known issue: a replay counts as new evidence"
+    );
+    assert_contains(&join_output(&output), "was reinstated");
 }

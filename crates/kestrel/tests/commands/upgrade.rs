@@ -33,7 +33,7 @@ fn create_fixture(sample_name: &str) -> Fixture {
     fixture
 }
 
-fn open_store(fixture: &Fixture, replica: ReplicaId) -> Store {
+pub fn open_store(fixture: &Fixture, replica: ReplicaId) -> Store {
     let disk = RealDisk::new(fixture.get_directory().get_data_directory(replica));
     let cluster = fixture.load_config().cluster;
     Store::new(Arc::new(disk), cluster, replica, StorageOptions::default())

@@ -311,3 +311,52 @@ fn longer_history_that_lacks_a_recovery_is_abandoned() {
         (expected, expected.sequence)
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the archive keeps abandoned batches")]
+fn known_issue_disk_that_missed_a_recovery_keeps_abandoned_batches_after_the_next() {
+    let directory = SimulatedDisk::new(0);
+    let (current, expected) = create_forked_disk(true);
+    write_salvage_file(&directory, 0, &current, &[Arc::new(current.clone())], NOW);
+    // A much shorter abandoned history leaves a gap in the archive, which `read_final_runs` refuses.
+    let store = create_store(&create_filled_disk(57), 2);
+    let plan = plan_recovery(&store, &directory, None);
+    assert_eq!(plan.report.tip, expected);
+    plan.apply().unwrap();
+
+    let runs = store.read_final_runs().unwrap();
+    let first_forked_batch = runs.flat_map(|run| run.unwrap().batches).nth(6).unwrap();
+    assert_ne!(
+        first_forked_batch.get_point(),
+        get_point(7),
+        "known issue: the archive keeps abandoned batches"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a current salvage file is refused")]
+fn known_issue_current_salvage_file_is_refused_if_a_new_disk_writes_its_own_later() {
+    let [directory, erased_disk, intact_disk] = [0, 1, 2].map(SimulatedDisk::new);
+    Store::new(
+        Arc::new(intact_disk.clone()),
+        CLUSTER.clone(),
+        ReplicaId(3),
+        create_options(0),
+    )
+    .initialize()
+    .unwrap();
+    for id in 0..3 {
+        write_salvage_file(&directory, id, &erased_disk, &[], NOW);
+    }
+    let list_missing_replicas = |age_us: u64| {
+        write_salvage_file(&directory, 3, &intact_disk, &[], Timestamp(NOW.0 - age_us));
+        let report = plan_recovery(&create_store(&erased_disk, 2), &directory, None).report;
+        report.missing_replicas
+    };
+    assert_eq!(list_missing_replicas(0), []);
+    assert_eq!(
+        list_missing_replicas(4_000_000),
+        [],
+        "known issue: a current salvage file is refused"
+    );
+}
