@@ -28,7 +28,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
 pub(super) struct CheckedSubscriber {
     pub subscriber: Subscriber,
     pub client_index: usize,
-    cluster: Arc<Cluster>,
+    pub cluster: Arc<Cluster>,
     topic: Topic,
     audience: Audience,
     events: Vec<StreamEvent>,

@@ -114,6 +114,9 @@ impl World {
         self.deliver_stream_packets(now);
         let mut outbox = self.poll_stream_services(now);
         for checked in &mut self.streams.subscribers {
+            // The subscriber outlives a restart of its client, whose links it uses.
+            let client = &self.clients[checked.client_index];
+            super::members::copy_chain(&client.cluster, &checked.cluster, u64::MAX)?;
             checked.read_updates(now, &mut self.streams.random)?;
             let source = Endpoint::Client(checked.client_index);
             checked.subscriber.send_requests(now, |replica, payload| {
