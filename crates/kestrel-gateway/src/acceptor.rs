@@ -385,7 +385,16 @@ impl Acceptor {
                 }
                 true
             }
-            Readiness::Refused(_) => false,
+            Readiness::Refused(_) => {
+                // A state without MsgSeqNums may replace a lost one, so its Logout could reuse a number.
+                let has_numbers = store.find_session(session.config.id).is_some_and(|stored| {
+                    stored.counters.last_outgoing > 0 || stored.counters.reserved_outgoing > 0
+                });
+                if !has_numbers {
+                    return Err(LogonRefusal::NotRecovered);
+                }
+                false
+            }
         };
         connection.is_deferred = is_deferred;
         if !is_deferred {

@@ -159,7 +159,7 @@ impl Channel {
 
         let is_refused = has_other_trader && self.is_verified;
         if !std::mem::replace(&mut self.ownership.is_trader_refused, is_refused) && is_refused {
-            tracing::error!(session = %store.id, "the session's id has orders or unconfirmed reports of its previous comp_id, so its logons are refused; give the new comp_id an unused id");
+            tracing::error!(session = %store.id, "the session's id has orders or unconfirmed reports of its previous comp_id, so its logons are refused; give the new comp_id an unused id, or if only the gateway's own comp_id has changed at the upgrade, start once with the previous one");
         }
     }
 }

@@ -275,6 +275,20 @@ impl Cluster {
         self.sessions.clear();
     }
 
+    /// Skips as many epochs of every session as a recovery batch does.
+    pub fn skip_epochs(&mut self) {
+        for session in self.sessions.values_mut() {
+            session.epoch.0 += 1 << 22;
+        }
+    }
+
+    /// Refuses the gateway's reserved sessions that `client` has not opened, as a full `sessions` quota does.
+    pub fn refuse_new_reserved_sessions(&mut self, client: ClientId) {
+        let ids = (3_999_999_000..=3_999_999_064).map(SessionId);
+        self.refused_sessions
+            .extend(ids.filter(|id| !self.sessions.contains_key(&(client, *id))));
+    }
+
     /// Has the effect of another program that opens the session.
     pub fn take_session(&mut self, client: ClientId, session: SessionId) {
         self.sessions

@@ -162,3 +162,25 @@ fn known_issue_standby_cannot_announce_the_loss_of_a_whole_session() {
         "known issue: the trader gets no News"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the retransmission is not entered")]
+fn known_issue_retransmission_after_a_lossless_salvage_is_not_entered() {
+    let mut world = start_with_orders();
+    world.run_for(CONFIRMATION_DURATION);
+    world.kill_gateway(0);
+    world.send_message("F 11=cancel|41=rest|55=X|54=1");
+    let history_length = world.get_cluster().get_history_length();
+    recover_cluster(&mut world, history_length, 0);
+    world.get_cluster().skip_epochs();
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.run_for(Duration::from_secs(3));
+
+    let answer = world.traders[ALPHA].inbox.pop_back().unwrap();
+    assert!(
+        answer.get_value(380) != Some("0"),
+        "known issue: the retransmission is not entered"
+    );
+    answer.assert_fields("150=4|11=cancel");
+}

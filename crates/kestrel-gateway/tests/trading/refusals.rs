@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use kestrel_book::Side;
+use kestrel_gateway::GatewayState;
 use kestrel_protocol::quota::ReachedLimit;
 
 use crate::cluster::Pace;
-use crate::recovery::{BUY, restart_gateway, start_with_orders};
+use crate::recovery::{BUY, lose_directory, restart_gateway, start_with_orders};
 use crate::world::{ALPHA, CLIENT, World, get_session_id};
 
 /// The gateway tries to open a refused session again within this time.
@@ -159,4 +160,34 @@ fn stalled_event_stream_is_announced_until_its_fills_are_reported() {
     world.get_cluster().pace = Pace::IMMEDIATE;
     world.expect_message("150=F|11=rest|14=5");
     world.expect_notice("35=h|340=2");
+}
+
+#[test]
+fn refused_gateway_without_its_state_sends_no_logout_with_a_used_number() {
+    let mut world = start_with_orders();
+    world.get_cluster().suspended_clients.insert(CLIENT);
+    lose_directory(&mut world);
+    assert!(!world.try_log_on(ALPHA, 0, false));
+    assert!(!world.traders[ALPHA].is_connected);
+    assert_eq!(world.traders[ALPHA].logout_text, None);
+
+    world.get_cluster().reinstate_clients();
+    world.run_for(RETRY_DURATION);
+    world.log_on(ALPHA, true);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the quota refuses the restarted gateway")]
+fn known_issue_gateway_restarts_slowly_at_a_full_sessions_quota() {
+    let mut world = World::start();
+    world.get_cluster().refuse_new_reserved_sessions(CLIENT);
+    // A single start can draw the open session by chance.
+    for _ in 0..5 {
+        restart_gateway(&mut world);
+        world.run_for(Duration::from_secs(5));
+        assert!(
+            world.hosts[0].get_state() != Some(GatewayState::Refused),
+            "known issue: the quota refuses the restarted gateway"
+        );
+    }
 }

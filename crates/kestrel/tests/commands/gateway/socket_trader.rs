@@ -12,6 +12,7 @@ use crate::fixture::{TIMEOUT, assert_contains};
 pub struct SocketTrader {
     socket: TcpStream,
     comp_id: &'static str,
+    pub target_comp_id: &'static str,
     next_number: u64,
     input: Vec<u8>,
     received_numbers: Vec<u64>,
@@ -24,6 +25,7 @@ impl SocketTrader {
         Self {
             socket,
             comp_id,
+            target_comp_id: "KESTREL",
             next_number,
             input: Vec::new(),
             received_numbers: Vec::new(),
@@ -55,7 +57,7 @@ impl SocketTrader {
             message_type: text.as_bytes()[0],
             number: self.next_number,
             sender: self.comp_id,
-            target: "KESTREL",
+            target: self.target_comp_id,
             time,
             original_time: None,
         };

@@ -292,7 +292,10 @@ fn day_order_that_an_earlier_release_has_left_pending_does_not_enter_on_a_later_
 #[test]
 fn id_that_gets_another_trader_at_the_upgrade_keeps_its_reports_for_the_first() {
     let fixture = start_sample("gateway-0.3.0");
-    assert_contains(&log_on_other_trader(&fixture), "may not serve the session");
+    assert_contains(
+        &log_on_other_trader(&fixture, 6),
+        "may not serve the session",
+    );
 
     let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
     let mut trader = SocketTrader::log_on(port, "ALPHA", 6);
@@ -303,20 +306,57 @@ fn id_that_gets_another_trader_at_the_upgrade_keeps_its_reports_for_the_first() 
 #[test]
 #[should_panic(expected = "known issue: another trader is served")]
 fn known_issue_directory_of_state_version_3_serves_whichever_trader_has_the_id() {
-    let log = log_on_other_trader(&start_sample("gateway-0.2.0"));
+    let log = log_on_other_trader(&start_sample("gateway-0.2.0"), 6);
     assert!(
         !log.contains("accepted a logon"),
         "known issue: another trader is served"
     );
 }
 
+#[test]
+#[should_panic(expected = "known issue: another trader is served")]
+fn known_issue_directory_of_state_version_4_serves_a_trader_that_had_another_id() {
+    let fixture = start_sample("gateway-0.3.0");
+    let port = write_sessions(&fixture, "gateway.toml", "", &["BETA"]);
+    let config = fixture.read_file("gateway.toml").replace("BETA", "OTHER");
+    write_private_file(&fixture, "gateway.toml", &config);
+    let gateway = start_gateway(&fixture, "gateway", port);
+    SocketTrader::log_on(port, "OTHER", 1).expect_message("35=A");
+    drop(gateway);
+    fs::remove_file(fixture.get_path("gateway.log")).unwrap();
+
+    assert!(
+        !log_on_other_trader(&fixture, 1).contains("accepted a logon"),
+        "known issue: another trader is served"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the unchanged trader is refused")]
+fn known_issue_new_gateway_comp_id_at_the_upgrade_refuses_traders_with_orders() {
+    let fixture = start_sample("gateway-0.3.0");
+    let (_gateway, port) = start_sessions(&fixture, "comp_id = 'VENUE'", &["ALPHA"]);
+    let mut trader = SocketTrader::connect(port, "ALPHA", 6);
+    trader.target_comp_id = "VENUE";
+    trader.send_message("A 98=0|108=0|554=secret");
+    assert!(
+        !wait_for_logon_result(&fixture).contains("may not serve the session"),
+        "known issue: the unchanged trader is refused"
+    );
+}
+
 /// Gives ALPHA's id to another trader, who sends a Logon. Returns the log of the gateway, which has ended.
-fn log_on_other_trader(fixture: &Fixture) -> String {
+fn log_on_other_trader(fixture: &Fixture, logon_number: u64) -> String {
     let port = write_sessions(fixture, "gateway.toml", "", &["ALPHA"]);
     let config = fixture.read_file("gateway.toml").replace("ALPHA", "OTHER");
     write_private_file(fixture, "gateway.toml", &config);
     let _gateway = start_gateway(fixture, "gateway", port);
-    let _other = SocketTrader::log_on(port, "OTHER", 6);
+    let _other = SocketTrader::log_on(port, "OTHER", logon_number);
+    wait_for_logon_result(fixture)
+}
+
+/// Returns the gateway's log once it has an accepted or a refused Logon.
+fn wait_for_logon_result(fixture: &Fixture) -> String {
     wait_until("the Logon is handled", || {
         fixture.read_file("gateway.log").contains("ed a logon")
     });
