@@ -10,3 +10,4 @@
 The first fix kept only the highest date that had been open. It missed `--from`, and refused every day up to that date, which can be years away.
 
 Logs that end while the clocks are ahead are still accepted as the whole of the interrupted day. Their content is that of an outage, so only the later logs can show the difference.
+`known_issue_logs_that_end_while_clocks_are_ahead_pass_for_the_whole_day` gets a position of 1,000 instead of 2,000.

@@ -12,3 +12,6 @@ of the client or the new one of the firm, and the evicted key can compute all ea
 **Test.** `drop_copy_waits_for_the_label_keys_of_a_new_firm_key`.
 
 **Cost.** All copies are late by that wait. A wait beyond the replicas' retention ends in an announced gap.
+
+**Open.** Only the gateway waits. A stream of the client library delivers the event with its tag still encrypted:
+`known_issue_library_drop_copy_lacks_labels_after_a_change_of_the_firm_key`.

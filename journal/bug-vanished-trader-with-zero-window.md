@@ -10,3 +10,6 @@
 earlier, and disconnected live traders that read slowly.
 
 **Test.** `peer_that_vanishes_after_a_long_zero_window_is_silent_if_the_kernel_limits_its_probe_interval`.
+
+The bug on older kernels has no expected-failure test. Its symptom depends on the kernel's probe timers, which no harness simulates,
+and takes about 40 s of real time to show.

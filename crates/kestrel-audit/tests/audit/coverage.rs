@@ -250,3 +250,29 @@ fn extract_that_cannot_write_or_name_its_last_file_leaves_no_file() {
         assert!(!venue.get_path("orders").exists(), "{path:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a part of the day is accepted as the whole day")]
+fn known_issue_logs_that_end_while_clocks_are_ahead_pass_for_the_whole_day() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    let correct_time = venue.timestamp;
+    venue.timestamp = parse_timestamp("2027-01-08T09:00:00Z").unwrap();
+    venue.append_trade();
+    venue.export_history("first", false);
+    venue.timestamp = correct_time;
+    venue.append_trade();
+    venue.timestamp = parse_timestamp("2027-01-09T09:00:00Z").unwrap();
+    venue.append_trade();
+    venue.export_history("second", true);
+
+    let extract_day = |logs| extract_positions(&venue, logs, select_date(FIRST_DATE));
+    assert_eq!(
+        extract_day("first.log second.log").unwrap(),
+        ["-2000", "2000"]
+    );
+    assert!(
+        !extract_day("first.log").is_ok_and(|positions| positions == ["-1000", "1000"]),
+        "known issue: a part of the day is accepted as the whole day"
+    );
+}

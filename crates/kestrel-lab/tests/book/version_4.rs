@@ -326,20 +326,21 @@ fn order_is_told_to_retry_while_too_many_ended_orders_fill_its_quota() {
     );
 }
 
+fn set_hours(venue: &mut Venue, open: &str, close: &str) {
+    let [open, close] = [open, close].map(|text| text.parse().unwrap());
+    change_rules(
+        venue,
+        MarketOperation::SetSchedule(Schedule {
+            open,
+            close,
+            ..Schedule::default()
+        }),
+    );
+}
+
 #[test]
 fn day_order_expires_at_the_next_close_after_the_trading_date_moves_back() {
     let order_counts = compare_versions(|venue| {
-        let set_hours = |venue: &mut Venue, open: &str, close: &str| {
-            let [open, close] = [open, close].map(|text| text.parse().unwrap());
-            change_rules(
-                venue,
-                MarketOperation::SetSchedule(Schedule {
-                    open,
-                    close,
-                    ..Schedule::default()
-                }),
-            );
-        };
         set_hours(venue, "14:00", "13:00");
         venue.rest_sells(0, 2, TimeInForce::Day);
         set_hours(venue, "09:00", "16:00");
@@ -574,5 +575,55 @@ fn known_issue_symbol_of_expired_orders_counts_toward_symbols_max() {
     assert!(
         venue.enter(4, order) != Err(TooManySymbols),
         "known issue: expired orders fill symbols_max"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a day order trades after the venue has closed")]
+fn known_issue_day_order_survives_a_close_that_keeps_the_trading_date() {
+    let mut venue = Venue::create_default();
+    let get_status = |venue: &Venue| {
+        let status = venue.books.book.get_market_status().unwrap();
+        (status.is_open, status.trading_date)
+    };
+    set_hours(&mut venue, "14:00", "13:00");
+    venue.rest_sells(0, 1, TimeInForce::Day);
+    let (_, entry_date) = get_status(&venue);
+    set_hours(&mut venue, "09:00", "14:30");
+    assert_eq!(get_status(&venue), (false, entry_date));
+
+    venue.set_time("2027-01-09T09:00:00Z");
+    let filled_quantity = venue.enter(4, create_order(0, Side::Buy, 1)).unwrap();
+    assert_eq!(
+        filled_quantity, 0,
+        "known issue: a day order trades after the venue has closed"
+    );
+}
+
+/// Replays the requests of `SessionLease::end(true)` behind an order from before the arming. The process dies between
+/// `EndSessionLease` and the `ArmSessionLease` that follows it. A fix in the client must also change this sequence.
+#[test]
+#[should_panic(expected = "known issue: the order of a dead process rests without a lease")]
+fn known_issue_order_in_flight_rests_if_its_process_dies_within_a_canceling_disarming() {
+    let mut venue = Venue::create_default();
+    let session = SessionId(0);
+    for operation in [
+        MarketOperation::ArmSessionLease {
+            session,
+            timeout_us: 0,
+        },
+        MarketOperation::EndSessionLease {
+            session,
+            cancels_orders: true,
+        },
+    ] {
+        let (result, _) = venue.control(1, Authority::Client, operation);
+        assert_eq!(result, OperationResult::Applied);
+        venue.advance_time(SECOND_US);
+    }
+    venue.rest_sells(0, 1, TimeInForce::Gtc);
+    assert!(
+        venue.count_seconds_until_cancellation().is_some(),
+        "known issue: the order of a dead process rests without a lease"
     );
 }

@@ -331,6 +331,34 @@ fn firm_with_a_backlog_gets_the_same_excess_rate_from_any_number_of_keys() {
     }
 }
 
+/// Returns the queued bytes of a client that sends `burst_count` envelopes of 8 KiB at once, and then two per
+/// millisecond for 500 ms. That is a quarter of the batches' capacity. Another firm is active meanwhile.
+fn measure_backlog_after_burst(burst_count: usize) -> usize {
+    let mut queue = FairQueue::new(&create_cluster("first"));
+    let submission = create_submission(0, 0, 8 << 10);
+    (0..burst_count).for_each(|_| queue.push(submission.clone()));
+    for step in 0..500 {
+        let now = Duration::from_millis(1000 + step);
+        (0..2).for_each(|_| queue.push(submission.clone()));
+        queue.push(create_submission(100, step, 200));
+        queue.resume_clients(now);
+        let batch = queue.take_batch(BATCH_BYTES_TARGET);
+        queue.limit_flood(&batch, now);
+    }
+    queue.get_client_bytes(submission.get_client())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backlog of one burst never drains")]
+fn known_issue_flood_limit_keeps_a_busy_firm_behind_after_one_burst() {
+    assert_eq!(measure_backlog_after_burst(0), 0);
+    assert_eq!(
+        measure_backlog_after_burst(256),
+        0,
+        "known issue: the backlog of one burst never drains"
+    );
+}
+
 #[test]
 fn batches_grow_only_while_more_than_f_firms_have_a_backlog() {
     let cluster = create_cluster("first");

@@ -4,13 +4,13 @@ use std::fs;
 use std::path::Path;
 
 use kestrel_book::{
-    ClientOrderId, ClientTag, Event, EventKind, ExtendedOperation, LabelError, NewOrder, Operation,
-    OperationResult, OrderLabels, Quantity, Side, TaggedOperation,
+    ClientOrderId, ClientTag, CopiedChange, Event, EventKind, ExtendedOperation, LabelError,
+    NewOrder, Operation, OperationResult, OrderLabels, Quantity, Side, TaggedOperation,
 };
-use kestrel_client::{Acknowledgement, ClientId, NotSent, SessionId, Start, Topic};
+use kestrel_client::{Acknowledgement, ClientId, Cursor, NotSent, SessionId, Start, Topic};
 use kestrel_config::{find_free_ports, load_key_file};
 
-use crate::fixture::{Fixture, Process, assert_contains, wait_until};
+use crate::fixture::{Fixture, Process, TIMEOUT, assert_contains, wait_until};
 use crate::gateway::socket_trader::SocketTrader;
 use crate::gateway::start_gateway;
 
@@ -335,14 +335,10 @@ async fn labels_too_long_to_encrypt_are_refused_before_they_get_a_number() {
     pending.unwrap().await.unwrap().get_order_result().unwrap();
 }
 
-#[tokio::test]
-async fn drop_copy_waits_for_the_label_keys_of_a_new_firm_key() {
-    let fixture = start_venue();
-    fixture.run(&format!("firm drop-copy {DROP_COPY} --dir firm --firm 0"));
-    distribute_file(&fixture, "labels", "firm", &DROP_COPY.to_string());
-    let (_copy_gateway, mut copy) = start_trader(&fixture, DROP_COPY, "drop_copy = true", 1);
-    distribute_file(&fixture, "cluster.toml", ".", "new");
-    distribute_file(&fixture, "labels", "firm", "new");
+/// Replaces the keys of firm 0 with new ones in the directory `new`.
+fn replace_firm_key(fixture: &Fixture) {
+    distribute_file(fixture, "cluster.toml", ".", "new");
+    distribute_file(fixture, "labels", "firm", "new");
     let address = &fixture.load_config().replica_addresses[0];
     fixture.run(&format!("keys firm --dir new --id 0 --address {address}"));
     for firm in 1..4 {
@@ -354,6 +350,15 @@ async fn drop_copy_waits_for_the_label_keys_of_a_new_firm_key() {
         fixture.collect_output("status");
         fixture.load_config().cluster.get_configuration_number() == 1
     });
+}
+
+#[tokio::test]
+async fn drop_copy_waits_for_the_label_keys_of_a_new_firm_key() {
+    let fixture = start_venue();
+    fixture.run(&format!("firm drop-copy {DROP_COPY} --dir firm --firm 0"));
+    distribute_file(&fixture, "labels", "firm", &DROP_COPY.to_string());
+    let (_copy_gateway, mut copy) = start_trader(&fixture, DROP_COPY, "drop_copy = true", 1);
+    replace_firm_key(&fixture);
 
     send_order(&fixture, 1, Side::Buy, "SECRET-BANK").await;
     // The drop copy reads the order meanwhile.
@@ -362,4 +367,46 @@ async fn drop_copy_waits_for_the_label_keys_of_a_new_firm_key() {
     distribute_file(&fixture, "labels", "new", &DROP_COPY.to_string());
 
     copy.expect_message("150=0|11=SECRET-P|1=SECRET-BANK");
+}
+
+/// Sends order `id` for `account`, and returns the account in its event on the library stream of [`DROP_COPY`].
+async fn read_copied_account(fixture: &Fixture, id: u64, account: &str) -> Vec<u8> {
+    let key =
+        load_key_file(&fixture.get_path(&format!("{DROP_COPY}/clients/client-{DROP_COPY}.key")));
+    let client = fixture.connect_with_key(ClientId(DROP_COPY), std::sync::Arc::new(key.unwrap()));
+    let mut stream = client
+        .subscribe(Topic::Private, Start::At(Cursor::GENESIS))
+        .await
+        .unwrap();
+    send_order(fixture, id, Side::Buy, account).await;
+    loop {
+        let update = tokio::time::timeout(TIMEOUT, stream.next()).await.unwrap();
+        for event in update.unwrap().events {
+            if let EventKind::DropCopy(copy) = event.decode::<Event>().unwrap().kind
+                && let CopiedChange::Request { operation, tag, .. } = copy.change
+                && operation.get_client_order_id() == Some(ClientOrderId(id))
+            {
+                return OrderLabels::from_tag(&tag.unwrap()).account.to_vec();
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the stream delivers an order without its labels")]
+async fn known_issue_library_drop_copy_lacks_labels_after_a_change_of_the_firm_key() {
+    let fixture = start_venue();
+    fixture.run(&format!("firm drop-copy {DROP_COPY} --dir firm --firm 0"));
+    distribute_file(&fixture, "labels", "firm", ".");
+    assert_eq!(
+        read_copied_account(&fixture, 1, "EARLIER").await,
+        b"EARLIER"
+    );
+
+    replace_firm_key(&fixture);
+    assert_eq!(
+        read_copied_account(&fixture, 2, "LATER").await,
+        b"LATER",
+        "known issue: the stream delivers an order without its labels"
+    );
 }

@@ -131,3 +131,15 @@ fn firm_beyond_its_share_still_takes_a_small_part_of_a_deep_queue() {
     let answers = venue.execute_contended(SAME_FIRM_CLIENT, &[unfillable; 10]);
     assert!((1..=4).contains(&count_executed(&answers)), "{answers:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: one sweep gets the next large order refused")]
+fn known_issue_one_huge_sweep_gets_the_next_large_order_refused() {
+    let mut venue = create_venue_after_huge_sweep();
+    let answers = [10_000, REFUSAL_DELAY_US]
+        .map(|step_us| sweep_after(&mut venue, step_us, SWEEP_ORDER_COUNT));
+    assert!(
+        !answers.contains(&Answer::Refused),
+        "known issue: one sweep gets the next large order refused"
+    );
+}
