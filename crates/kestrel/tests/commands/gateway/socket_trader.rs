@@ -9,6 +9,9 @@ use kestrel_protocol::ids::Timestamp;
 
 use crate::fixture::{TIMEOUT, assert_contains};
 
+/// A TestRequest, and the notices.
+const UNSOLICITED_TYPES: &[&str] = &["|35=1|", "|35=h|", "|35=f|"];
+
 pub struct SocketTrader {
     socket: TcpStream,
     comp_id: &'static str,
@@ -92,10 +95,22 @@ impl SocketTrader {
         }
     }
 
+    /// Returns the next message other than a TestRequest or a notice.
+    pub fn read_answer(&mut self) -> String {
+        self.read_message_after(UNSOLICITED_TYPES)
+    }
+
+    fn read_message_after(&mut self, skipped_types: &[&str]) -> String {
+        let is_skipped =
+            |message: &String| skipped_types.iter().any(|field| message.contains(field));
+        let mut messages = std::iter::repeat_with(|| self.read_message());
+        messages.find(|message| !is_skipped(message)).unwrap()
+    }
+
     /// Expects the next message other than a TestRequest or a notice to have each of the `expected` fields.
     #[track_caller]
     pub fn expect_message(&mut self, expected: &str) {
-        self.expect_message_after(&["|35=1|", "|35=h|", "|35=f|"], expected);
+        self.expect_message_after(UNSOLICITED_TYPES, expected);
     }
 
     /// Expects the next message other than a TestRequest to have each of the `expected` fields.
@@ -106,10 +121,7 @@ impl SocketTrader {
 
     #[track_caller]
     fn expect_message_after(&mut self, skipped_types: &[&str], expected: &str) {
-        let is_skipped =
-            |message: &String| skipped_types.iter().any(|field| message.contains(field));
-        let mut messages = std::iter::repeat_with(|| self.read_message());
-        let message = messages.find(|message| !is_skipped(message)).unwrap();
+        let message = self.read_message_after(skipped_types);
         for field in expected.split('|') {
             assert_contains(&message, &format!("|{field}|"));
         }

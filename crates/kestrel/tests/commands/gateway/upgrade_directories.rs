@@ -284,8 +284,15 @@ fn day_order_that_an_earlier_release_has_left_pending_does_not_enter_on_a_later_
     let fixture = start_sample("pending-orders");
     let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
     let mut trader = SocketTrader::log_on(port, "ALPHA", 5);
-    for expected in ["35=A", "150=8|11=day|103=4", "150=0|11=open"] {
-        trader.expect_message(expected);
+    trader.expect_message("35=A");
+
+    // An expiry has no event, so the stream can bring the other order's report before its result.
+    let mut reports = [trader.read_answer(), trader.read_answer()];
+    reports.sort_by_key(|report| report.contains("|11=open|"));
+    for (report, expected) in reports.iter().zip(["150=8|11=day|103=4", "150=0|11=open"]) {
+        for field in expected.split('|') {
+            assert_contains(report, &format!("|{field}|"));
+        }
     }
 }
 
