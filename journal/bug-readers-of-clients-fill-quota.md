@@ -6,8 +6,7 @@
 
 **Cause.** Each kept its reader for up to 10 s after it had listed its orders.
 
-**Fix.** An otherwise unused reader closes right after that listing.
+**Open.** Closing the reader right after that listing fixed it, and was undone: each closing raises the key's epoch floor, so a model that
+checked the fix saw 8 to 10 of 10 openings of a 20 ms more distant `Client` fail. That is worse, and needs no tight quota.
 
-**Test.** `resumed_sessions_of_several_clients_keep_no_readers`.
-
-**Cost.** A client that keeps reusing a `cl_ord_id` still holds one more session.
+**Test.** `known_issue_readers_of_resumed_sessions_fill_a_tight_quota`.

@@ -222,12 +222,7 @@ impl Session {
         // The application's timeout ends only its own wait.
         let reader = self.open_reader(Duration::MAX).await?;
         match lookup {
-            Lookup::AllOrders => {
-                let result = reader.list_orders(self.get_id()).await;
-                // Every resumed session needs this lookup, and most need no other.
-                reader.close_unused_reader();
-                result
-            }
+            Lookup::AllOrders => reader.list_orders(self.get_id()).await,
             Lookup::Orders(ids) => reader.find_orders(self.get_id(), ids).await,
         }
     }

@@ -67,14 +67,6 @@ impl Client {
 }
 
 impl Session {
-    /// Closes this reader unless it has an unreceived result.
-    pub(crate) fn close_unused_reader(&self) {
-        let released_through = self.shared.lock_results().get_released_through();
-        if self.get_next_number().0 == released_through.0 + 1 {
-            self.begin_closing();
-        }
-    }
-
     /// Returns the client's reader. It can end at any time, and the next call then opens another.
     pub(crate) async fn open_reader(&self, request_timeout: Duration) -> Result<Self, Error> {
         let client = &self.client;
