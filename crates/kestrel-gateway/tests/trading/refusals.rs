@@ -191,3 +191,26 @@ fn known_issue_gateway_restarts_slowly_at_a_full_sessions_quota() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the Logout reuses a MsgSeqNum")]
+fn known_issue_refused_gateway_with_an_older_directory_reuses_a_number() {
+    let mut world = World::start();
+    let image = world.hosts[0].disk.copy_image();
+    for _ in 0..2 {
+        restart_gateway(&mut world);
+        world.log_on(ALPHA, false);
+    }
+    let used_number = world.traders[ALPHA].last_received;
+    world.kill_gateway(0);
+    world.hosts[0].disk.restore_image(image);
+    world.get_cluster().suspended_clients.insert(CLIENT);
+
+    world.start_gateway(0).unwrap();
+    assert!(!world.try_log_on(ALPHA, 0, false));
+    let logout_number = world.traders[ALPHA].logout_number;
+    assert!(
+        logout_number.is_none_or(|number| number > used_number),
+        "known issue: the Logout reuses a MsgSeqNum"
+    );
+}

@@ -58,6 +58,7 @@ pub struct Trader {
     /// The TradingSessionStatus and SecurityStatus messages.
     pub notices: VecDeque<Received>,
     pub logout_text: Option<String>,
+    pub logout_number: Option<u64>,
     pub gap_count: usize,
     /// A retransmission has the current time as its OrigSendingTime.
     pub renews_original_time: bool,
@@ -168,6 +169,7 @@ impl Trader {
             "5" => {
                 self.last_received +=
                     u64::from(self.counts_every_logout || number == self.last_received + 1);
+                self.logout_number = Some(number);
                 self.logout_text = Some(message.get_value(58).unwrap_or_default().into());
                 if !self.has_sent_logout && self.is_logged_on {
                     self.send_logout();
