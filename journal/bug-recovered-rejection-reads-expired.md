@@ -12,3 +12,6 @@
 
 **Cost.** One more operation in rules version 4. It takes a position, like a read. Under earlier rules the recovered reason is
 `malformed`.
+
+The check of the Python record in `chaos` then failed, because it took every position of the session for an executed request. It now
+skips one `RecordedRejection` for a request that was reported as not executed, and nothing else.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use kestrel_book::EventKind;
+use kestrel_book::{EventKind, OperationResult};
 use serde::Deserialize;
 
 use super::{SESSION, format_label};
@@ -132,13 +132,18 @@ impl Record {
     /// Checks that exactly the requests with a position executed, once, unchanged, in order and with the reported result,
     /// and that the stream delivered exactly the session's fills. Returns the session's history.
     pub fn check_against(&self, log: &ClientLog) -> anyhow::Result<Vec<Row>> {
-        let mut executions =
-            (log.executions.iter()).filter(|execution| execution.session == SESSION);
+        let mut executions = (log.executions.iter())
+            .filter(|execution| execution.session == SESSION)
+            .peekable();
         let mut rows = Vec::new();
         for (index, (request, answer)) in self.requests.iter().zip(&self.answers).enumerate() {
             let (answer, completed_ns) =
                 answer.with_context(|| format!("request {index} has no answer"))?;
             if answer == Answer::default() {
+                // A request that the client itself rejects leaves only its reason in the final order.
+                executions.next_if(|execution| {
+                    matches!(execution.result, OperationResult::RecordedRejection(_))
+                });
                 continue;
             }
             let execution = executions
