@@ -6,8 +6,9 @@
 
 **Cause.** `Future.set_result` marks the future as done, and then loses its callback if `call_soon` raises.
 
-**Fix.** A subclass of `Future` wraps the task's callback so that it runs once. The notifier's reader, which runs until it has
-succeeded, schedules it again. Calling it directly put the application's code under a frame of the library, which failed another
-test. An earlier guess, that a fix needs private fields of asyncio, was wrong.
+**Open.** Two attempts failed. In both, a subclass of `Future` kept the task's callback, so that the notifier's reader could repeat it.
+Calling it directly put the application's code under a frame of the library, which failed another test. With scheduling it again,
+`test_signals_lose_no_event_under_asyncio` hung in one run of CI. The likely cause is that the overridden `add_done_callback` is Python
+code, so a signal handler can raise there too. The attempt was removed. A future implemented in the native module is left to try.
 
-**Test.** `test_exception_inside_call_soon_leaves_the_task_scheduled`.
+**Test.** `test_known_issue_exception_inside_call_soon_leaves_the_task_unscheduled`.

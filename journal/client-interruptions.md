@@ -19,7 +19,7 @@ points at the very instruction that read it, which never holds for an event that
 native object that checks this on deallocation, and makes the event unread. With signals in the caller's frame too, `append(next(stream))`
 lost 10 of 3,000 fills before, and none after (`test_signals_in_the_callers_frame_lose_no_event`).
 
-An exception inside asyncio's `call_soon` was [fixed later](bug-interrupted-call-soon-strands-task.md). It left the task unscheduled in 9 of 48 runs of a test that raised there too.
+An exception inside asyncio's `call_soon` is beyond the library's reach. It left the task unscheduled in 9 of 48 runs of a test that raised there too.
 
 ## D4 and D5: leases
 

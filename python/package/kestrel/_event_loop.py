@@ -2,10 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable
-from contextvars import Context, copy_context
-from functools import partial
-from typing import Any, TypeVar
+from typing import TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _native
@@ -13,25 +10,12 @@ from . import _native
 _T = TypeVar("_T")
 
 
-class _Wakeup(asyncio.Future[None]):
-    """A future that can resume its task even if an exception inside `call_soon` has lost the scheduled callback."""
-
-    resume_task: Callable[[Any], object] | None = None
-    """Runs the task's callback at the first call only."""
-
-    def add_done_callback(self, callback: Callable[[Any], object], /, *, context: Context | None = None) -> None:
-        # It consists of built-ins, so that no signal handler can run between the check and the call.
-        run_in_context: Callable[..., object] = (copy_context() if context is None else context).run
-        self.resume_task = partial(next, map(run_in_context, [callback], [self]))
-        super().add_done_callback(self.resume_task)
-
-
 class _Waiters:
     """The waiting calls of one event loop."""
 
     def __init__(self) -> None:
         self.notifier = _native.Notifier()
-        self.futures: dict[int, _Wakeup] = {}
+        self.futures: dict[int, asyncio.Future[None]] = {}
 
     def wake_calls(self) -> None:
         # If a signal handler interrupts this, the notifier stays readable, and the event loop calls it again.
@@ -40,8 +24,6 @@ class _Waiters:
             future = self.futures.get(token)
             if future is not None and not future.done():
                 future.set_result(None)
-            elif future is not None and future.resume_task is not None:
-                future.get_loop().call_soon(future.resume_task, future)
         self.notifier.remove_tokens(len(tokens))
 
 
@@ -61,12 +43,10 @@ async def await_call(call: _native.Call[_T]) -> _T:
     try:
         call.set_notifier(waiters.notifier, token)
         while (output := call.ready_output) is None:
-            future = _Wakeup(loop=loop)
             try:
-                waiters.futures[token] = future
+                waiters.futures[token] = future = loop.create_future()
                 await future
             finally:
-                future.resume_task = None
                 waiters.futures.pop(token, None)
         # No function may be called from here on: a signal handler could run after it, and `output` would be lost.
         return output[0]
