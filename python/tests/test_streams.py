@@ -1,4 +1,5 @@
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -120,13 +121,21 @@ def test_stream_resumes_at_the_cursor_of_its_expiry(tmp_path: Path) -> None:
         session.execute(NewOrder("ACME", "buy", sum(quantities), 1))
 
         cursor = "1:0"
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         while True:
             with client.subscribe("executions", cursor) as stream:
                 try:
-                    next(stream)
-                    break
+                    event = next(stream)
                 except kestrel.StreamError as error:
                     resume_cursor = error.resume_cursor
+                else:
+                    if cursor != "1:0":
+                        break
+                    # The replicas reply to the sweep before they discard its first executions.
+                    assert isinstance(event, kestrel.Execution)
+                    assert event.quantity == quantities[0]
+                    assert time.monotonic() < deadline, "the first execution never expired"
+                    continue
             assert resume_cursor is not None
             assert resume_cursor != cursor
             cursor = resume_cursor
