@@ -43,14 +43,6 @@ Test: `known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork`.
 Preferring the history with the later timestamp was tried, and [lost completed requests](bug-salvage-drops-checkpoint-after-clock-step.md):
 without the batches in between, a step back of the clocks looks the same. A recovery batch [tells them apart](bug-second-salvage-restores-old-history.md), so this remains for the forks of earlier releases.
 
-## An old salvage file that nothing contradicts
-
-Test: `known_issue_old_salvage_file_passes_if_the_progress_time_is_as_old`.
-
-If every record of later progress is lost or rolled back, an old file looks like that of a firm which stopped early. The
-[order of the files](bug-recovery-refuses-current-files.md) is required only without a progress time. An incident
-id that the operators pass would decide it, but changes the documented commands.
-
 ## Not attempted
 
 Test: `known_issue_archive_blocks_that_do_not_decompress_are_not_merged`. Replicas compress different ranges with different

@@ -8,7 +8,7 @@ use kestrel_engine::Engine;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::{Sequence, View};
+use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::consensus::CommitProof;
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::state_machine::{NoEvents, StateMachine};
@@ -27,6 +27,8 @@ pub struct RecoveredState<S> {
     pub diverged_sequence: Option<Sequence>,
     /// The operator has accepted that the replica has forgotten messages of the views through this one.
     pub waived_view: Option<View>,
+    /// The peers whose salvage files stood for their disks in that recovery. The start waits for their answers (rule R1).
+    pub awaited_peers: Vec<ReplicaId>,
 }
 
 impl<S: StateMachine> RecoveredState<S> {
@@ -47,6 +49,7 @@ impl<S: StateMachine> RecoveredState<S> {
             stable_checkpoint,
             diverged_sequence: None,
             waived_view: None,
+            awaited_peers: Vec::new(),
         }
     }
 

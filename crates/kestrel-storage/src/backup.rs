@@ -11,7 +11,7 @@ use crate::archive::file::OPEN_EXTENSION;
 use crate::disk::{COPY_BYTES, Disk, OpenMode};
 use crate::error::{Result, ignore_damage};
 use crate::log::format::format_segment_path;
-use crate::recovery::{RESTORE_MARKER, Recovery};
+use crate::recovery::{RESTORE_MARKER, Recovery, Waiver};
 use crate::shared::Shared;
 use crate::store::{
     ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, EVIDENCE_DIRECTORY,
@@ -102,7 +102,10 @@ impl Store {
             .recover_log()?
             .log;
         let was_fenced = log.get_state().is_fenced;
-        self.write_waiver(log.get_state().get_view())?;
+        self.write_waiver(&Waiver {
+            view: log.get_state().get_view(),
+            awaited_peers: Vec::new(),
+        })?;
         log.append_uncounted(&Record::Fenced(false));
         log.mark_synced()?;
         Ok(was_fenced)

@@ -86,7 +86,12 @@ impl Store {
             ledger: Ledger::new(self, Arc::clone(&shared), final_engine?),
             record_count: 0,
         };
-        replay.state.waived_view = self.read_waived_view()?;
+        if let Some(waiver) = self.read_waiver()? {
+            replay.state.waived_view = Some(waiver.view);
+            if log.get_state().get_view() <= waiver.view {
+                replay.state.awaited_peers = waiver.awaited_peers;
+            }
+        }
         replay.replay_files(&mut archive, &summary, events)?;
 
         let mut warnings = recovery.warnings;

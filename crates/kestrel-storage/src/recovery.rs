@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kestrel_config::is_development_cluster;
 use kestrel_protocol::checkpoint::StableCheckpoint;
-use kestrel_protocol::ids::{Sequence, View};
+use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::record::{DurableState, Record};
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +34,14 @@ const INIT_MARKER: &str = "initializing";
 pub(crate) const RESTORE_MARKER: &str = "restoring";
 const WAIVER_PATH: &str = "waiver";
 
+/// What the operator has accepted with `data recover`.
 #[derive(Serialize, Deserialize)]
-struct Waiver(View);
+pub(crate) struct Waiver {
+    /// The replica may have forgotten messages of the views through this one.
+    pub view: View,
+    /// The peers whose salvage files were used. A start in `view` waits for their answers.
+    pub awaited_peers: Vec<ReplicaId>,
+}
 
 impl Stored for Waiver {
     const MAGIC: &'static [u8; 8] = b"KSTLWAIV";
@@ -300,14 +306,14 @@ impl Store {
         Ok(candidates)
     }
 
-    /// Records that the operator accepts forgotten messages through `view`. It must precede the lifting of the fence.
-    pub(crate) fn write_waiver(&self, view: View) -> Result<()> {
-        self.write_atomically(WAIVER_PATH, &self.encode_container(&Waiver(view)))
+    /// It must precede the lifting of the fence.
+    pub(crate) fn write_waiver(&self, waiver: &Waiver) -> Result<()> {
+        self.write_atomically(WAIVER_PATH, &self.encode_container(waiver))
     }
 
-    pub(crate) fn read_waived_view(&self) -> Result<Option<View>> {
+    pub(crate) fn read_waiver(&self) -> Result<Option<Waiver>> {
         match self.read_container_file(WAIVER_PATH) {
-            Ok(Waiver(view)) => Ok(Some(view)),
+            Ok(waiver) => Ok(Some(waiver)),
             Err(error) if error.is_not_found() || error.is_damage() => Ok(None),
             Err(error) => Err(error),
         }

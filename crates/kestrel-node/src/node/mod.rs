@@ -162,6 +162,7 @@ impl Node {
         );
         let diverged_sequence = recovered.diverged_sequence;
         let waived_view = recovered.waived_view;
+        let awaited_peers = std::mem::take(&mut recovered.awaited_peers);
         let (consensus, engine) =
             Consensus::new(identity.clone(), directory.clone(), capacity, recovered);
         let executor = Executor::new(identity.clone(), directory, engine);
@@ -182,6 +183,7 @@ impl Node {
                 nonce,
                 now.monotonic + timing.startup_timeout,
                 waived_view,
+                awaited_peers,
             ),
             schedule: heartbeat::Schedule::default(),
             announced_view: None,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::checkpoint::StableCheckpoint;
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::message::consensus::{Timeout, Vote};
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::signed::Signed;
@@ -25,7 +25,7 @@ use crate::archive::writer::{Archive, Source};
 use crate::checkpoint::file::{Checkpoint, format_checkpoint_path};
 use crate::checkpoint::writer::{CheckpointWriter, Snapshot};
 use crate::error::Result;
-use crate::recovery::Recovery;
+use crate::recovery::{Recovery, Waiver};
 use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, LOG_DIRECTORY, Store};
 
 const ABANDONMENT_REASON: &str = "a recovery has abandoned final batches";
@@ -76,10 +76,24 @@ impl RecoveryPlan {
             _ => true,
         };
         if !is_fenced {
-            store.write_waiver(log.get_state().get_view())?;
+            store.write_waiver(&Waiver {
+                view: log.get_state().get_view(),
+                awaited_peers: self.list_awaited_peers(),
+            })?;
         }
         log.append_uncounted(&Record::Fenced(is_fenced));
         log.mark_synced()
+    }
+
+    /// No file can prove that its replica has not run since it was written, so the first start asks those replicas.
+    fn list_awaited_peers(&self) -> Vec<ReplicaId> {
+        let is_awaited = |id: &ReplicaId| {
+            !self.options.ignores_intact_peers
+                && *id != self.store.replica
+                && !self.report.missing_replicas.contains(id)
+        };
+        let ids = self.store.cluster.iter_replicas();
+        ids.filter(is_awaited).collect()
     }
 
     /// Returns whether some replica may have executed batches as final that the recovered history lacks.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::batch::Batch;
+use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::checkpoint::{CheckpointProof, Manifest};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
@@ -54,6 +54,8 @@ pub(super) enum ItemKey {
     ArchiveBase {
         sequence: Sequence,
     },
+    /// A [`Confirmation`]. Such a file holds nothing else.
+    Confirmation,
 }
 
 impl ItemKey {
@@ -83,6 +85,13 @@ pub(super) struct HistoryItem {
 pub(super) struct Endorsement {
     pub vote: Signed<Vote>,
     pub timeout: Signed<Timeout>,
+}
+
+/// The history that a replica has computed from its disk, read afresh, and from the files with these digests.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Confirmation {
+    pub tip: HistoryPoint,
+    pub file_digests: Vec<Digest>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -203,6 +212,7 @@ impl ItemEntry {
 /// A salvage file whose signature is valid.
 pub(super) struct SalvageFile {
     pub replica: ReplicaId,
+    pub digest: Digest,
     pub summary: Summary,
     /// Sorted by key.
     pub entries: Vec<ItemEntry>,
@@ -260,6 +270,7 @@ impl SalvageFile {
 
         let mut salvage_file = Self {
             replica: signed.signer,
+            digest: signed.body.0,
             summary: Summary::default(),
             entries,
             failure: None,
@@ -271,6 +282,16 @@ impl SalvageFile {
             summary_entry.ok_or_else(|| salvage_file.file.report_damage("it has no summary"))?;
         salvage_file.summary = salvage_file.decode_item(summary_entry)?;
         Ok((salvage_file, signed))
+    }
+
+    /// Returns whether the file holds a disk's contents, and not an endorsement or a confirmation.
+    pub fn is_export(&self) -> bool {
+        self.summary.endorsement.is_none() && self.find_entries(ItemKey::Confirmation).is_empty()
+    }
+
+    pub fn read_confirmation(&self) -> Option<Confirmation> {
+        let entry = self.find_entries(ItemKey::Confirmation).first()?;
+        self.decode_item(*entry).ok()
     }
 
     pub fn get_description(&self) -> &str {

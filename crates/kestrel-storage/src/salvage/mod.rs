@@ -22,6 +22,7 @@ mod copies;
 mod export;
 mod format;
 mod fragments;
+mod freshness;
 mod history;
 mod lineage;
 mod plan;

@@ -17,6 +17,7 @@ use super::base::{Base, select_base};
 use super::chain::{Chain, TailSelection, is_unused_view_start};
 use super::configurations::extend_chain;
 use super::format::{Endorsement, Holders, SALVAGE_SUFFIX, SalvageFile, Trust};
+use super::freshness::check_files;
 use super::history::{MergedHistory, execute_history};
 use super::lineage::{LatestBatch, Lineage};
 use super::report::{PossibleLoss, RecoveryAction, SalvageReport};
@@ -34,7 +35,8 @@ pub struct RecoveryOptions {
     pub last_progress_time: Option<Timestamp>,
     /// A replica whose claims count as true, as those of `f + 1` replicas do.
     pub trusted_replica: Option<ReplicaId>,
-    /// Lifts the fence even if a quorum of the files claims to need no recovery.
+    /// Lifts the fence even if a quorum of the files claims to need no recovery, and lets the first start go on without
+    /// the answers of all peers.
     pub ignores_intact_peers: bool,
 }
 
@@ -94,6 +96,7 @@ impl Store {
         let (present, intact) = check_files(
             cluster,
             &files,
+            start.chain.tip,
             final_timestamp,
             &options,
             &mut file_problems,
@@ -260,62 +263,6 @@ fn collect_signatures<T: Signable + PartialEq>(
         .take(cluster.get_quorum_size())
         .collect();
     Quorum { body, signatures }
-}
-
-/// Returns the replicas with a complete and current file, and those among them that hold their votes.
-fn check_files(
-    cluster: &Cluster,
-    files: &[SalvageFile],
-    final_timestamp: Timestamp,
-    options: &RecoveryOptions,
-    problems: &mut Vec<String>,
-) -> (Holders, Holders) {
-    let mut present = Holders::default();
-    let mut intact = Holders::default();
-    let skew_max_us = cluster.get_limits().clock_skew_max_us;
-    let is_written_before = |file: &SalvageFile, time: Timestamp| {
-        file.summary.created_at.0.saturating_add(skew_max_us) < time.0
-    };
-    let progress_time = options
-        .last_progress_time
-        .filter(|time| *time <= options.now);
-    let final_timestamp = final_timestamp.max(progress_time.unwrap_or_default());
-
-    // A replica that has lost every record of time knows only that the cluster had stopped when it wrote its own file.
-    let (own, others) = files
-        .split_first()
-        .expect("the own export is the first file");
-    let stop_time = (others.iter())
-        .filter(|file| file.replica == own.replica && file.summary.endorsement.is_none())
-        .map(|file| file.summary.created_at)
-        .max()
-        .filter(|_| !own.summary.has_votes && progress_time.is_none());
-    for file in files
-        .iter()
-        .filter(|file| file.summary.endorsement.is_none())
-    {
-        if let Some(failure) = &file.failure {
-            problems.push(failure.to_string());
-        } else if is_written_before(file, final_timestamp) {
-            problems.push(format!(
-                "{} was written before the last final batch",
-                file.get_description()
-            ));
-        } else if file.summary.has_votes
-            && stop_time.is_some_and(|time| is_written_before(file, time))
-        {
-            problems.push(format!(
-                "{} may precede the last final batch, of which this replica has no record; its firm must write it again",
-                file.get_description()
-            ));
-        } else if !present.contains(file.replica) {
-            present.insert(file.replica);
-            if file.summary.has_votes {
-                intact.insert(file.replica);
-            }
-        }
-    }
-    (present, intact)
 }
 
 fn select_action(

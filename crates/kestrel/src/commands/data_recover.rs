@@ -141,6 +141,7 @@ fn recover_from_files(
         trusted_replica,
         ignores_intact_peers: arguments.ignore_peers,
     })?;
+    plan.write_confirmation()?;
     let report = &plan.report;
     print_line!(
         "{}",

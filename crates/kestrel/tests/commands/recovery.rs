@@ -254,6 +254,31 @@ fn archives_alone_restore_the_cluster_after_a_round_of_endorsements() {
 }
 
 #[test]
+fn firm_without_any_record_accepts_earlier_files_with_their_confirmations() {
+    let fixture = create_stopped_cluster(&["AAAAAA"]);
+    write_salvage_files(&fixture);
+    // More than `clock_skew_max_us`.
+    thread::sleep(Duration::from_secs(3));
+    for id in 0..3 {
+        fixture.remove_data(id);
+        fs::remove_file(fixture.get_path(&format!("replica-{id}/progress"))).ok();
+        fixture.run(&read_manual_commands(id)[0]);
+    }
+    exchange_files(&fixture);
+    fixture.expect_failure(&read_manual_commands(0)[2], "of replica ");
+    for id in 0..7 {
+        fixture.collect_output(&read_manual_commands(id)[1]);
+    }
+    recover_all_replicas(&fixture);
+
+    let fixture = fixture.start();
+    assert_contains(
+        &fixture.run("order buy AAAAAA 4 --price 5 --client 1"),
+        "filled 4",
+    );
+}
+
+#[test]
 fn backup_supplies_what_all_disks_have_lost() {
     let fixture = create_stopped_cluster(&["AAAAAA"]);
     fixture.run("data backup --replica 2 --to backup");

@@ -34,6 +34,8 @@ pub(in crate::node) struct Startup {
     configuration_number: u64,
     /// Forgotten messages of the views through this one set no fence (rule R2).
     waived_view: Option<View>,
+    /// The query does not end without their answers, which expose a recovery from outdated salvage files.
+    awaited_peers: Vec<ReplicaId>,
 }
 
 impl Startup {
@@ -42,9 +44,11 @@ impl Startup {
         nonce: u64,
         deadline: Duration,
         waived_view: Option<View>,
+        awaited_peers: Vec<ReplicaId>,
     ) -> Self {
         Self {
             waived_view,
+            awaited_peers,
             configuration_number: identity.cluster.get_configuration_number(),
             identity,
             nonce,
@@ -141,7 +145,9 @@ impl Startup {
         } else {
             cluster.get_replica_count() - 1
         };
-        (answers.len() >= needed_count).then(|| std::mem::take(answers))
+        let is_complete = answers.len() >= needed_count
+            && (self.awaited_peers.iter()).all(|peer| answers.contains_key(peer));
+        is_complete.then(|| std::mem::take(answers))
     }
 
     pub fn finish_query(&mut self, catch_up_sequence: Sequence) {
@@ -251,6 +257,13 @@ impl Startup {
 
     pub fn describe_wait(&self, consensus: &Consensus) -> Option<String> {
         let cluster = &self.identity.cluster;
+        if let Phase::Querying { answers, .. } = &self.phase
+            && let Some(peer) = (self.awaited_peers.iter()).find(|peer| !answers.contains_key(peer))
+        {
+            return Some(format!(
+                "replica {peer}, which took part in the recovery; `kestrel data recover --ignore-peers` ends this wait"
+            ));
+        }
         match &self.phase {
             Phase::Querying { answers, .. } => Some(format!(
                 "startup answers: {} peers have answered, at least {} are needed",

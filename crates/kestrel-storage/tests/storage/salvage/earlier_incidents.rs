@@ -1,6 +1,7 @@
 //! A recovery whose files come from backups, from a rehearsal, or from a history that was abandoned.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::SimulatedKey;
@@ -12,8 +13,10 @@ use kestrel_protocol::membership::{
 };
 use kestrel_protocol::message::consensus::Vote;
 use kestrel_protocol::record::Record;
+use kestrel_protocol::status::ReplicaState;
 use kestrel_storage::{Disk, RecoveryOptions, RecoveryPlan, Store};
 
+use super::venue::Venue;
 use crate::fixture::{
     CLUSTER, Node, Promises, Recorder, check_final_runs, create_cluster, create_filled_disk,
     create_forked_run, create_options, create_run, create_store, get_point, list_paths,
@@ -24,6 +27,15 @@ const REHEARSAL_TIME: Timestamp = Timestamp(100_000_000);
 const PROGRESS_TIME: Timestamp = Timestamp(200_000_000);
 const NOW: Timestamp = Timestamp(300_000_000);
 
+fn create_peer_store(id: u16, disk: &SimulatedDisk) -> Store {
+    Store::new(
+        Arc::new(disk.clone()),
+        CLUSTER.clone(),
+        ReplicaId(id),
+        create_options(0),
+    )
+}
+
 fn write_salvage_file(
     directory: &SimulatedDisk,
     id: u16,
@@ -31,12 +43,7 @@ fn write_salvage_file(
     backups: &[Arc<dyn Disk>],
     time: Timestamp,
 ) {
-    let store = Store::new(
-        Arc::new(disk.clone()),
-        CLUSTER.clone(),
-        ReplicaId(id),
-        create_options(0),
-    );
+    let store = create_peer_store(id, disk);
     store
         .write_salvage_file(
             Arc::new(directory.clone()),
@@ -47,18 +54,25 @@ fn write_salvage_file(
         .unwrap();
 }
 
+fn create_recovery_options(directory: &SimulatedDisk) -> RecoveryOptions {
+    RecoveryOptions {
+        salvage_directory: Arc::new(directory.clone()),
+        key: Arc::new(SimulatedKey::new(0)),
+        now: NOW,
+        last_progress_time: None,
+        trusted_replica: None,
+        ignores_intact_peers: false,
+    }
+}
+
 fn plan_recovery(
     store: &Store,
     directory: &SimulatedDisk,
     last_progress_time: Option<Timestamp>,
 ) -> RecoveryPlan {
     let options = RecoveryOptions {
-        salvage_directory: Arc::new(directory.clone()),
-        key: Arc::new(SimulatedKey::new(0)),
-        now: NOW,
         last_progress_time,
-        trusted_replica: None,
-        ignores_intact_peers: false,
+        ..create_recovery_options(directory)
     };
     store.plan_recovery::<Recorder>(options).unwrap()
 }
@@ -262,21 +276,6 @@ fn known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old salvage file passes")]
-fn known_issue_old_salvage_file_passes_if_the_progress_time_is_as_old() {
-    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
-    for (id, time) in (0..).zip([NOW, NOW, NOW, REHEARSAL_TIME]) {
-        write_salvage_file(&directory, id, &disk, &[], time);
-    }
-    let report = plan_recovery(&create_store(&disk, 2), &directory, Some(REHEARSAL_TIME)).report;
-    assert_eq!(
-        report.missing_replicas,
-        [ReplicaId(3)],
-        "known issue: an old salvage file passes"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: archived batches are lost")]
 fn known_issue_archive_blocks_that_do_not_decompress_are_not_merged() {
     let create_backup = |damage_offset: usize| {
@@ -334,29 +333,102 @@ fn known_issue_disk_that_missed_a_recovery_keeps_abandoned_batches_after_the_nex
 }
 
 #[test]
-#[should_panic(expected = "known issue: a current salvage file is refused")]
-fn known_issue_current_salvage_file_is_refused_if_a_new_disk_writes_its_own_later() {
-    let [directory, erased_disk, intact_disk] = [0, 1, 2].map(SimulatedDisk::new);
-    Store::new(
-        Arc::new(intact_disk.clone()),
-        CLUSTER.clone(),
-        ReplicaId(3),
-        create_options(0),
-    )
-    .initialize()
-    .unwrap();
-    for id in 0..3 {
-        write_salvage_file(&directory, id, &erased_disk, &[], NOW);
-    }
-    let list_missing_replicas = |age_us: u64| {
-        write_salvage_file(&directory, 3, &intact_disk, &[], Timestamp(NOW.0 - age_us));
+fn earlier_file_is_accepted_once_its_firm_confirms_the_same_files_and_history() {
+    let [directory, erased_disk] = [0, 1].map(SimulatedDisk::new);
+    let intact_disk = SimulatedDisk::new(2);
+    let intact_store = create_peer_store(3, &intact_disk);
+    intact_store.initialize().unwrap();
+    let write_erased_files = |time| {
+        (0..3).for_each(|id| write_salvage_file(&directory, id, &erased_disk, &[], time));
+    };
+    let confirm = || {
+        let options = RecoveryOptions {
+            key: Arc::new(SimulatedKey::new(3)),
+            ..create_recovery_options(&directory)
+        };
+        let plan = intact_store.plan_recovery::<Recorder>(options).unwrap();
+        plan.write_confirmation().unwrap();
+    };
+    let list_missing_replicas = || {
         let report = plan_recovery(&create_store(&erased_disk, 2), &directory, None).report;
         report.missing_replicas
     };
-    assert_eq!(list_missing_replicas(0), []);
-    assert_eq!(
-        list_missing_replicas(4_000_000),
-        [],
-        "known issue: a current salvage file is refused"
-    );
+
+    write_salvage_file(&directory, 3, &intact_disk, &[], REHEARSAL_TIME);
+    write_erased_files(PROGRESS_TIME);
+    assert_eq!(list_missing_replicas(), [ReplicaId(3)]);
+    confirm();
+    assert_eq!(list_missing_replicas(), []);
+
+    // A later incident, before which replica 3 has stored further batches.
+    let mut node = Node::open(intact_store.clone()).unwrap();
+    node.append_through(6, &mut Promises::default()).unwrap();
+    node.shut_down();
+    write_erased_files(NOW);
+    assert_eq!(list_missing_replicas(), [ReplicaId(3)]);
+    confirm();
+    assert_eq!(list_missing_replicas(), [ReplicaId(3)]);
+
+    write_salvage_file(&directory, 3, &intact_disk, &[], PROGRESS_TIME);
+    confirm();
+    assert_eq!(list_missing_replicas(), []);
+}
+
+#[test]
+fn files_of_a_rehearsal_are_outdated_although_the_own_file_is_among_them() {
+    let directory = SimulatedDisk::new(0);
+    for id in 0..4 {
+        let disk = SimulatedDisk::new(1);
+        create_peer_store(id, &disk).initialize().unwrap();
+        write_salvage_file(&directory, id, &disk, &[], REHEARSAL_TIME);
+    }
+    let report = plan_recovery(&create_store(&SimulatedDisk::new(2), 2), &directory, None).report;
+    assert_eq!(report.missing_replicas, [1, 2, 3].map(ReplicaId));
+}
+
+#[test]
+fn files_of_an_earlier_incident_are_outdated_although_they_claim_no_intact_log() {
+    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
+    for (id, time) in (0..).zip([NOW, NOW, NOW, REHEARSAL_TIME]) {
+        write_salvage_file(&directory, id, &disk, &[], time);
+    }
+    let report = plan_recovery(&create_store(&disk, 2), &directory, None).report;
+    assert_eq!(report.missing_replicas, [ReplicaId(3)]);
+}
+
+/// Nothing dates the old files here, as after a rollback of `progress`.
+#[test]
+fn recovery_from_old_files_answers_nothing_and_loses_nothing() {
+    let mut venue = Venue::create_crashed(1);
+    venue.write_salvage_files();
+    let erased_nodes = 0..5;
+    let rehearsal_time = venue.world.get_wall_time();
+    venue.check_restart();
+    venue.cut_power();
+    for node in erased_nodes.clone() {
+        venue.world.wipe_disk(node).unwrap();
+        venue.declare_damage(node);
+        venue.write_salvage_file(node);
+    }
+    venue.progress_time = Some(rehearsal_time);
+    for report in venue.recover_nodes(erased_nodes.clone()) {
+        assert_eq!(report.missing_replicas, []);
+        assert!(report.timestamp <= rehearsal_time);
+    }
+
+    for node in erased_nodes.clone() {
+        venue.world.start_node(node).unwrap();
+    }
+    venue.world.submit_request(0);
+    venue.world.run_for(Duration::from_secs(3)).unwrap();
+    for node in erased_nodes {
+        let state = venue.world.get_status(node).unwrap().state;
+        assert_eq!(state, ReplicaState::Starting);
+    }
+
+    venue.world.start_all_nodes().unwrap();
+    venue.world.run_for(Duration::from_secs(3)).unwrap();
+    venue.cut_power();
+    venue.recover_all_nodes();
+    venue.check_restart();
 }

@@ -8,7 +8,7 @@ use kestrel_lab::simulator::disk::{DiskFailure, DiskImage, SimulatedDisk};
 use kestrel_lab::simulator::{Configuration, Crash, World, create_replica_key};
 use kestrel_protocol::batch::{Batch, FinalRun};
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
 use kestrel_storage::{
     Disk, RecoveryAction, RecoveryOptions, RecoveryPlan, SalvageReport, StorageError, Store,
 };
@@ -25,6 +25,8 @@ pub struct Venue {
     /// The directory that holds every firm's salvage file.
     pub salvage_disk: SimulatedDisk,
     pub trusted_replica: Option<ReplicaId>,
+    /// What each replica has recorded as the time of its last final batch.
+    pub progress_time: Option<Timestamp>,
     seed: u64,
 }
 
@@ -39,6 +41,7 @@ impl Venue {
             world: World::start(configuration).unwrap(),
             salvage_disk: SimulatedDisk::new(seed),
             trusted_replica: None,
+            progress_time: None,
             seed,
         };
 
@@ -184,7 +187,7 @@ impl Venue {
                 salvage_directory: Arc::new(self.salvage_disk.clone()),
                 key: Arc::new(create_replica_key(ReplicaId(node as u16))),
                 now: self.world.get_wall_time(),
-                last_progress_time: None,
+                last_progress_time: self.progress_time,
                 trusted_replica: self.trusted_replica,
                 ignores_intact_peers: false,
             })
