@@ -393,6 +393,9 @@ impl Acceptor {
                 if !has_numbers {
                     return Err(LogonRefusal::NotRecovered);
                 }
+                store
+                    .change_session(session.config.id)
+                    .skip_unverified_numbers();
                 false
             }
         };

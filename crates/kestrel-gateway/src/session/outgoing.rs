@@ -41,8 +41,13 @@ impl SessionCall<'_> {
         let number = self.take_outgoing_numbers(1);
         self.session.output.needs_sync |=
             ![HEARTBEAT, TEST_REQUEST, LOGOUT].contains(&message_type);
+        // A copy of the directory can be older than the skipped numbers cover, and PossDupFlag permits a repeated number.
+        let may_repeat_number = message_type == LOGOUT
+            && self.store.has_unverified_numbers
+            && self.store.coverage.last_number == 0;
+        let original_time = may_repeat_number.then_some(self.now.wall);
         self.session
-            .write_message(message_type, number, fields, self.now, None);
+            .write_message(message_type, number, fields, self.now, original_time);
     }
 
     pub(super) fn send_session_message(&mut self, message_type: u8, fields: Fields) {

@@ -17,6 +17,8 @@ const SENT_MESSAGES_MAX: u64 = 250_000;
 /// Rejects per session that a ResendRequest can repeat. Older ones, and those with more bytes of fields, are gap-filled.
 const SENT_REJECTS_MAX: usize = 4096;
 const SENT_REJECT_BYTES_MAX: usize = 1024;
+/// MsgSeqNums that a Logout skips if the gateway cannot check whether its directory is an older copy.
+const UNVERIFIED_NUMBER_COUNT: u64 = 5_000_000;
 
 #[derive(Serialize, Deserialize)]
 pub enum Content {
@@ -193,6 +195,15 @@ impl SessionStore {
             counters.last_outgoing = reserved_number;
             counters.has_skipped_numbers = true;
             counters.resend_end_index = u64::MAX;
+        }
+    }
+
+    /// Prepares a Logout that precedes the session's first note of this term. The state may be an older copy.
+    pub(crate) fn skip_unverified_numbers(&mut self) {
+        if self.coverage.last_number == 0
+            && !std::mem::replace(&mut self.has_unverified_numbers, true)
+        {
+            self.counters.last_outgoing += UNVERIFIED_NUMBER_COUNT;
         }
     }
 

@@ -82,6 +82,8 @@ pub struct SessionStore {
     /// The logons that this process has accepted.
     pub(crate) logon_count: u64,
     pub(crate) is_logged_on: bool,
+    /// This process has skipped MsgSeqNums for a Logout, because it could not read the session's note.
+    pub(crate) has_unverified_numbers: bool,
     /// The output that the session's note in the cluster covers.
     pub(crate) coverage: Coverage,
     tables: [Rows; Table::ALL.len()],
@@ -103,6 +105,7 @@ impl SessionStore {
             counters: Counters::default(),
             logon_count: 0,
             is_logged_on: false,
+            has_unverified_numbers: false,
             coverage: Coverage::default(),
             tables: Default::default(),
 

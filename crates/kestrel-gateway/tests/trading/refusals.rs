@@ -193,24 +193,23 @@ fn known_issue_gateway_restarts_slowly_at_a_full_sessions_quota() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the Logout reuses a MsgSeqNum")]
-fn known_issue_refused_gateway_with_an_older_directory_reuses_a_number() {
+fn refused_gateway_with_an_older_directory_reuses_no_number() {
     let mut world = World::start();
     let image = world.hosts[0].disk.copy_image();
     for _ in 0..2 {
         restart_gateway(&mut world);
         world.log_on(ALPHA, false);
     }
-    let used_number = world.traders[ALPHA].last_received;
+    let mut used_number = world.traders[ALPHA].last_received;
     world.kill_gateway(0);
     world.hosts[0].disk.restore_image(image);
     world.get_cluster().suspended_clients.insert(CLIENT);
 
     world.start_gateway(0).unwrap();
-    assert!(!world.try_log_on(ALPHA, 0, false));
-    let logout_number = world.traders[ALPHA].logout_number;
-    assert!(
-        logout_number.is_none_or(|number| number > used_number),
-        "known issue: the Logout reuses a MsgSeqNum"
-    );
+    for _ in 0..2 {
+        assert!(!world.try_log_on(ALPHA, 0, false));
+        let logout_number = world.traders[ALPHA].logout_number.unwrap();
+        assert!(logout_number > used_number, "{logout_number}");
+        used_number = logout_number;
+    }
 }
