@@ -1,8 +1,14 @@
 # A gateway of 0.2.0 owns no CompIDs
 
 - **Found by:** The model that built it.
-- **Symptom:** Until such a gateway starts under a later release, another key can serve its trader, and a resend with renewed times executes again.
-- **Cause:** That release stored its CompIDs only in its configuration.
-- **Open:** The other gateway sees exactly what it would see for a new trader: the cluster has no record of the CompIDs, a key cannot read another
-  key's events, and the resend has current times. It could only refuse every unknown resend of every session, which the manual promises to enter.
-- **Test:** `known_issue_gateway_that_has_claimed_no_name_does_not_keep_its_trader_from_another_key`.
+- **Symptom:** Until such a gateway started under a later release, another key could serve its trader, and a resend with renewed times executed again.
+- **Cause:** That release stored its CompIDs only in its configuration, and the first claim of a name counted as proof of a new trader.
+- **Fix:** The `version` of `cluster.toml` shows whether a release before 0.3.0 has created the cluster. In such a cluster, a session that claims its
+  first name before any Logon has an incomplete history, as after another holder. An unknown resend with 97=Y gets 380=0, and so does a request for
+  an unknown order on that day. Retransmissions within the sequence are still entered.
+- **Rejected:** Looking for another key with a lease and no name. A revocation removes the lease, and release 0.1.0 had none.
+- **Wrong guess:** That the only remedy is to refuse every unknown resend of every session. Upgraded sessions and newer clusters are not affected.
+- **Tests:** `other_key_enters_no_resend_of_a_gateway_that_has_not_been_upgraded`,
+  `new_session_of_a_cluster_from_before_session_names_enters_no_unknown_resend`.
+- **Cost:** In those clusters, a new trader's 97=Y order that the gateway has never seen gets 380=0 instead of being entered. The other key still
+  serves the trader, because nothing records the earlier gateway's CompIDs.

@@ -85,6 +85,8 @@ pub struct ClientEntry {
 #[derive(Clone)]
 pub struct ClusterConfig {
     pub cluster: Arc<Cluster>,
+    /// The `version` of `cluster.toml`, which shows the release that has created the cluster.
+    pub file_version: u32,
     /// Indexed by replica id.
     /// They are those of `cluster.toml`: see [`Self::list_latest_addresses`].
     pub replica_addresses: Vec<Address>,
@@ -218,6 +220,7 @@ impl ClusterFile {
         let has_unused_relays = !is_development && !self.relays.is_empty();
         Ok(ClusterConfig {
             cluster: Arc::new(cluster),
+            file_version: self.version,
             replica_addresses: self
                 .replicas
                 .iter()

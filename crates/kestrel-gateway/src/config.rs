@@ -47,6 +47,10 @@ pub struct GatewayConfig {
     pub sessions: Vec<SessionConfig>,
     #[serde(skip)]
     pub history_limits: HistoryLimits,
+    /// The cluster is older than session names, so a gateway may have served a trader without claiming its name.
+    /// [`crate::Server::bind`] sets it.
+    #[serde(skip)]
+    pub may_follow_unnamed_gateway: bool,
 }
 
 impl Default for GatewayConfig {
@@ -63,6 +67,7 @@ impl Default for GatewayConfig {
             allow_plaintext: false,
             sessions: Vec::new(),
             history_limits: HistoryLimits::default(),
+            may_follow_unnamed_gateway: false,
         }
     }
 }

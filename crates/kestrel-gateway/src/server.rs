@@ -37,6 +37,8 @@ use crate::{
 
 /// The state directory holds the traders' orders.
 const DIRECTORY_MODE: u32 = 0o700;
+/// The version of `cluster.toml` that release 0.3.0 writes. The gateways of earlier releases claimed no session names.
+const NAMED_SESSIONS_FILE_VERSION: u32 = 3;
 /// How long a stop waits for the cluster to release the reserved MsgSeqNums. Otherwise the next process skips them.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between the rounds of a stop.
@@ -171,7 +173,15 @@ impl Server<Trading<ThreadedLink>> {
         convert_state(&mut opened, &config, connect)?;
 
         let link = ThreadedLink::spawn(link, &place_thread)?;
-        let trading = Trading::new(&config, link, kestrel_protocol::crypto::generate_random());
+        let trading_config = GatewayConfig {
+            may_follow_unnamed_gateway: cluster_config.file_version < NAMED_SESSIONS_FILE_VERSION,
+            ..config.clone()
+        };
+        let trading = Trading::new(
+            &trading_config,
+            link,
+            kestrel_protocol::crypto::generate_random(),
+        );
         Ok(Self {
             gateway: Gateway::new(config.clone(), trading, opened.store, Some(opened.journal)),
             config,

@@ -294,6 +294,7 @@ impl Channel {
         &mut self,
         store: &mut SessionStore,
         position: Position,
+        term_position: Position,
         now: Timestamp,
     ) {
         store.end_possible_resends();
@@ -316,10 +317,31 @@ impl Channel {
             self.get_orders(store)
                 .reject_pending_requests(BusinessRejection::MaybeRefused, running_key);
         }
+        if !self.is_verified && (self.config.is_none() || self.is_owned_by_other_trader(store)) {
+            self.reject_orders_of_removed_trader(store, term_position, now);
+        }
 
         tracing::info!(session = %store.id, "opened a cluster session");
         self.is_verified = true;
         self.resume_requests(store);
+    }
+
+    /// Rejects the pending orders and replaces. Before release 0.4.0, only the session's configuration showed whether
+    /// `cancel_on_disconnect` forbids their entry.
+    fn reject_orders_of_removed_trader(
+        &mut self,
+        store: &mut SessionStore,
+        term_position: Position,
+        now: Timestamp,
+    ) {
+        for (key, request) in Vec::from_iter(store.iter_rows::<PendingRequest>(..)) {
+            if request.may_trade() {
+                let text = "the request was still pending when the session was removed";
+                let refusal = Refusal::new(OrderRejectCode::ExchangeOption, text);
+                self.get_orders(store)
+                    .reject_stale_request(key, refusal, term_position, now);
+            }
+        }
     }
 
     /// No pending request has executed, so each is sent again, or rejected if the session is refused.

@@ -69,6 +69,7 @@ pub struct Trading<L> {
     comp_id: String,
     takeover_timeout: Duration,
     history_limits: HistoryLimits,
+    may_follow_unnamed_gateway: bool,
     sessions: Vec<SessionConfig>,
     role: Role,
     access_monitor: AccessMonitor,
@@ -89,6 +90,7 @@ impl<L: ClusterLink> Trading<L> {
             comp_id: config.comp_id.clone(),
             takeover_timeout,
             history_limits: config.history_limits,
+            may_follow_unnamed_gateway: config.may_follow_unnamed_gateway,
             sessions: config.sessions.clone(),
             role: Role::Candidate(Election::new(config.client, takeover_timeout, probe).into()),
             random: StdRng::seed_from_u64(seed),
@@ -110,6 +112,7 @@ impl<L: ClusterLink> Trading<L> {
                     let marker_seed = self.random.r#gen();
                     let mut leader =
                         Leader::new(&term, marker_seed, self.history_limits, store, &self.link);
+                    leader.may_follow_unnamed_gateway = self.may_follow_unnamed_gateway;
                     leader.set_sessions(&self.comp_id, &self.sessions, store);
                     self.role = Role::Leader(leader.into());
                     self.link.set_public_subscription(true);

@@ -140,8 +140,7 @@ impl Channel {
             && (!self.is_verified
                 || self.index.has_open_orders()
                 || store.count_rows(Table::Requests) > 0
-                || store.counters.has_irreplaceable_messages()
-                || store.find_unconfirmed_cursor().is_some());
+                || store.counters.first_unconfirmed_index < store.counters.next_message_index);
         if !has_other_trader
             && !self.ownership.lacks_name()
             && let hash @ Some(_) = self.config.as_ref().and_then(compute_trader_hash)
@@ -183,6 +182,16 @@ impl SessionStore {
         self.counters.trader_hash.is_none()
             && claim.previous_position.is_none()
             && known_position.is_some_and(|position| position != claim.position)
+    }
+
+    /// Call it before a claim's result is applied. A first claim does not show that the trader is new, because a gateway
+    /// that has claimed no name may have served it.
+    pub(super) fn allow_for_unnamed_gateway(&mut self, now: Timestamp) {
+        let counters = &mut self.counters;
+        if counters.decisions.claim_position.is_none() && !counters.has_logged_on {
+            counters.has_incomplete_history = true;
+            counters.missed_report_time = Some(now);
+        }
     }
 
     /// Returns whether the name has had a holder whose orders the state does not know.

@@ -270,21 +270,23 @@ fn known_issue_replicas_store_an_unkeyed_hash_of_the_comp_ids() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the resend has executed again")]
-fn known_issue_gateway_that_has_claimed_no_name_does_not_keep_its_trader_from_another_key() {
+fn new_session_of_a_cluster_from_before_session_names_enters_no_unknown_resend() {
     // A gateway of release 0.2.0 leaves only the order.
     let mut world = World::new(0);
     enter_labeled_order(&world, 1, "11=X|");
     world.hosts[0].config.client = NEW_CLIENT;
+    world.hosts[0].config.may_follow_unnamed_gateway = true;
     world.start_gateway(0).unwrap();
     world.log_on(ALPHA, true);
-    world
-        .send_message("D 97=Y|11=X|55=Y|54=1|40=2|44=0.0001|38=1")
-        .settle();
-    assert!(
-        world.count_entries() == 1,
-        "known issue: the resend has executed again"
-    );
+    for request in ["D 97=Y|11=X|55=Y|54=1|40=2|44=0.0001|38=1", "H 11=X|54=1"] {
+        world.send_message(request).expect_message("35=j|380=0");
+    }
+    assert_eq!(world.count_entries(), 1);
+
+    world.disconnect(ALPHA);
+    world.send_message(&format!("D 11=retransmitted|{BUY}|38=1"));
+    world.log_on(ALPHA, false);
+    world.expect_message("150=0|11=retransmitted");
 }
 
 #[test]

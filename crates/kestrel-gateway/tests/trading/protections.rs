@@ -181,26 +181,33 @@ fn restart_without_a_session_leaves_none_of_its_resting_or_pending_orders() {
 
 /// Release 0.3.0 stored a pending order of a protected session as this test does: without `needs_lease`.
 #[test]
-#[should_panic(expected = "known issue: the pending order is entered")]
-fn known_issue_pending_order_of_release_0_3_enters_after_its_session_is_removed() {
-    let mut world = World::start();
-    world.get_cluster().delayed_session = Some(get_session_id(ALPHA));
-    world
-        .send_message(&format!("D 11=pending|{BUY}|38=1"))
-        .expect_silence();
-    world.kill_gateway(0);
-    world.get_cluster().drop_submissions();
-    world.get_cluster().delayed_session = None;
-    world.run_for(LAPSE_DURATION);
+fn pending_order_is_rejected_if_its_trader_is_removed_before_the_restart() {
+    for is_id_reassigned in [false, true] {
+        let mut world = World::start();
+        world.get_cluster().delayed_session = Some(get_session_id(ALPHA));
+        world
+            .send_message(&format!("D 11=pending|{BUY}|38=1"))
+            .expect_silence();
+        world.kill_gateway(0);
+        world.get_cluster().drop_submissions();
+        world.get_cluster().delayed_session = None;
+        world.run_for(LAPSE_DURATION);
 
-    world.hosts[0].config.sessions.remove(ALPHA);
-    world.start_gateway(0).unwrap();
-    world.run_for(LAPSE_DURATION);
-    assert_eq!(
-        world.get_cluster().get_order_count(),
-        0,
-        "known issue: the pending order is entered"
-    );
+        let sessions = world.hosts[0].config.sessions.clone();
+        match is_id_reassigned {
+            true => world.hosts[0].config.sessions[ALPHA].comp_id = "OTHER".into(),
+            false => _ = world.hosts[0].config.sessions.remove(ALPHA),
+        }
+        world.start_gateway(0).unwrap();
+        world.run_for(LAPSE_DURATION);
+        assert_eq!(world.count_entries(), 0);
+
+        world.hosts[0].config.sessions = sessions;
+        world.reload_sessions(0);
+        world.log_on(ALPHA, false);
+        world.expect_message("150=8|11=pending|103=0");
+        assert_eq!(world.count_entries(), 0);
+    }
 }
 
 #[test]

@@ -252,10 +252,14 @@ impl Leader {
         now: Timestamp,
     ) {
         let client = store.header.client.expect("the state holds the lease");
+        let session = store.change_session(id);
+        if self.may_follow_unnamed_gateway && name.is_some() {
+            session.allow_for_unnamed_gateway(now);
+        }
         let channel = self.change_channel(id).expect("it has sent the request");
         if channel
             .ownership
-            .handle_result(name, result, client, store.change_session(id), now)
+            .handle_result(name, result, client, session, now)
         {
             channel.is_verified = false;
             channel.restart_recovery();
@@ -471,6 +475,7 @@ impl Leader {
     ) -> Result<(), HistoryLost> {
         let (id, venue_day) = (get_marker_session(value), self.venue_day);
         let history_id = self.stream.get_cursor().and_then(|cursor| cursor.history.0);
+        let term_position = self.term_position;
         let channel = self.change_channel(id);
         if let Some(channel) = channel.filter(|channel| channel.awaits_marker(value)) {
             let session = store.change_session(id);
@@ -482,7 +487,7 @@ impl Leader {
                 session.record_history(history_id);
             }
             venue_day.limit_undated_requests(session, link.get_wall_time());
-            channel.finish_recovery(session, position, link.get_wall_time());
+            channel.finish_recovery(session, position, term_position, link.get_wall_time());
         }
         Ok(())
     }

@@ -39,6 +39,8 @@ pub struct Leader {
     /// See [`Term::position`].
     pub term_position: Position,
     pub venue_day: VenueDay,
+    /// See [`crate::GatewayConfig::may_follow_unnamed_gateway`].
+    pub may_follow_unnamed_gateway: bool,
     history_limits: HistoryLimits,
     control: ControlSession,
     channels: BTreeMap<SessionId, Channel>,
@@ -80,6 +82,7 @@ impl Leader {
             term: term.number,
             term_position: term.position,
             venue_day: VenueDay::default(),
+            may_follow_unnamed_gateway: false,
             history_limits,
             control: ControlSession::default(),
             channels: BTreeMap::new(),

@@ -227,6 +227,19 @@ fn known_issue_other_desk_with_the_same_id_cancels_the_orders_of_a_released_dire
 }
 
 #[test]
+fn other_key_enters_no_resend_of_a_gateway_that_has_not_been_upgraded() {
+    let fixture = start_sample("gateway-0.2.0");
+    fixture.run("firm drop-copy 7 --off --firm 0");
+    let settings = "client = 7\nstate_directory = 'other-state'";
+    let (_gateway, port) = start_sessions(&fixture, settings, &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A");
+    trader
+        .send_message("D 97=Y|11=done|55=DONE|54=1|38=1|40=2|44=1|59=1")
+        .expect_message("35=j|379=done|380=0");
+}
+
+#[test]
 fn directories_of_state_version_3_open_whole() {
     assert_directories_open_whole("gateway-0.2.0", [21, 22, 23], [6, 3]);
 }
@@ -293,6 +306,25 @@ fn day_order_that_an_earlier_release_has_left_pending_does_not_enter_on_a_later_
         for field in expected.split('|') {
             assert_contains(report, &format!("|{field}|"));
         }
+    }
+}
+
+#[test]
+fn order_that_an_earlier_release_has_left_pending_does_not_enter_without_its_session() {
+    let fixture = start_sample("pending-orders");
+    let (mut gateway, port) = start_sessions(&fixture, "", &["BETA"]);
+    SocketTrader::log_on(port, "BETA", 1).expect_message("35=A");
+    wait_until("both sessions are recovered", || {
+        let log = fixture.read_file("gateway.log");
+        log.matches("opened a cluster session").count() >= 2
+    });
+    gateway.send_signal(libc::SIGTERM);
+    gateway.0.wait().unwrap();
+
+    let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 5);
+    for expected in ["35=A", "150=8|11=day", "150=8|11=open|103=0"] {
+        trader.expect_message(expected);
     }
 }
 
