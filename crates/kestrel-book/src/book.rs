@@ -10,6 +10,7 @@ use kestrel_protocol::state_machine::{
 };
 
 use crate::encoding::{decode_operation, encode_event, encode_order_result, encode_update};
+use crate::market::SymbolSet;
 use crate::prefetch::{Chains, PreparedOperation};
 use crate::store::{Owner, Store};
 use crate::tagged::TaggedCall;
@@ -40,6 +41,8 @@ pub(crate) struct Call<'a, Sink> {
     pub tagged: Option<Box<TaggedCall>>,
     /// The fills of the operation so far.
     pub fill_count: u32,
+    /// The sum of price times quantity over those fills.
+    pub fill_notional: u128,
     /// Set if the incoming order could still reach an order that awaits removal.
     pub may_reach_backlog: bool,
     /// Set if orders that await removal still count toward a full limit of the incoming order.
@@ -227,6 +230,7 @@ impl Book {
             event_buffer: std::mem::take(&mut self.event_buffer),
             tagged: None,
             fill_count: 0,
+            fill_notional: 0,
             may_reach_backlog: false,
             has_counted_backlog: false,
         };
@@ -420,6 +424,9 @@ impl Book {
         self.check_symbol_capacity(listing)?;
         let listing = listing.unwrap_or_else(|| self.add_listing(symbol));
         let is_halted = is_halted.unwrap_or(self.store.listings[listing].is_halted);
+        if self.store.listings[listing].is_halted && !is_halted {
+            self.remember_symbol(SymbolSet::Resumed, symbol);
+        }
         self.set_halted(listing, is_halted);
         self.store.emptied_listings.push(listing);
         call.emit_event(Audience::Public, || EventKind::SymbolStatus {

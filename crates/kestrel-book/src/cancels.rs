@@ -58,14 +58,32 @@ impl Book {
         Side::ALL.into_iter().any(may_match_side)
     }
 
-    /// Refuses a mistyped `symbol`, whose mass cancel would succeed and leave the intended orders. A book that accepts any
-    /// symbol recognizes only the wrong letter case of an upper-case one.
-    fn check_canceled_symbol(&self, symbol: Symbol) -> Result<(), RejectReason> {
+    /// Refuses a mistyped `symbol`, whose mass cancel would succeed and leave the intended orders of `owner`. In a book that
+    /// accepts any symbol, that is the wrong letter case of an upper-case one, or a new one that resembles one of `owner`.
+    fn check_canceled_symbol(&mut self, owner: Owner, symbol: Symbol) -> Result<(), RejectReason> {
         require(
             self.resolve_symbol(symbol)?.is_some()
                 || self.store.find_listing(symbol.to_uppercase()).is_none(),
             RejectReason::UnknownSymbol,
-        )
+        )?;
+        if !self.is_new_symbol(symbol) {
+            return Ok(());
+        }
+
+        let mut slot = self.find_list_start(owner, None)?;
+        let mut remaining_count = MASS_CANCEL_ORDERS_MAX;
+        while let Some(order) = self.store.orders.get(slot) {
+            require(remaining_count > 0, RejectReason::UnknownSymbol)?;
+            remaining_count -= 1;
+            self.work_units += 1;
+            let level = &self.store.levels[order.containers[LEVEL_LIST]];
+            require(
+                !symbol.is_similar_to(level.symbol),
+                RejectReason::UnknownSymbol,
+            )?;
+            slot = order.links[SESSION_LIST].next;
+        }
+        Ok(())
     }
 
     /// Cancels the orders that match `symbol` and `side`, from `start` on in the list of the calling session. Returns
@@ -80,7 +98,7 @@ impl Book {
         if let (Some(symbol), None) = (symbol, start)
             && call.context.rules_version >= RulesVersion::V3
         {
-            self.check_canceled_symbol(symbol)?;
+            self.check_canceled_symbol(call.get_owner(), symbol)?;
         }
         let mut slot = self.find_list_start(call.get_owner(), start)?;
         let firm = to_firm_index(call.context.firm);

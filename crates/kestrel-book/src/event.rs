@@ -135,7 +135,7 @@ impl<'de> Deserialize<'de> for TradeId {
 
 /// Reads a field that later rules append to an event. An event of earlier rules ends before it, so a type with such a
 /// field must be the last part of a binary encoding.
-fn read_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+pub(crate) fn read_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())
@@ -155,6 +155,10 @@ pub struct CopiedOrder {
     pub client: ClientId,
     pub session: SessionId,
     pub order: ListedOrder,
+    /// Set from rules version 4 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "read_appended_field")]
+    pub summary: Option<crate::OrderSummary>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

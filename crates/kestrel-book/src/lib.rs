@@ -36,6 +36,7 @@ mod snapshot;
 mod snapshot_scan;
 mod spans;
 mod store;
+mod summaries;
 mod tag;
 mod tagged;
 mod time_in_force;
@@ -68,8 +69,8 @@ pub use market::{
     CONTROLS_PER_FIRM_MAX, ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch,
     LEASE_TIMEOUT_MAX_US, MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
     PastPeriod, REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN,
-    RuleChange, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules,
-    compute_lease_timeout_min_us, compute_removal_budget,
+    REMEMBERED_SYMBOLS_MAX, RuleChange, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo,
+    SymbolInfo, SymbolRules, compute_lease_timeout_min_us, compute_removal_budget,
 };
 pub use operation::{
     DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE,
@@ -82,6 +83,7 @@ pub use request::{
 };
 pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, RestingOrder};
 pub use session_names::{NameClaim, SESSION_NAMES_PER_FIRM_MAX, SessionName};
+pub use summaries::OrderSummary;
 pub use tag::{ClientTag, TagTooLong};
 pub use time_in_force::TimeInForce;
 pub use transfers::{create_transfer_note, parse_transfer_note};

@@ -13,7 +13,8 @@ use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, Owner, compute_rank};
 use crate::{
     CancelReason, ClientLimits, DepthUpdate, EventKind, Execution, Liquidity, NewOrder,
-    OrderResult, Price, Quantity, RejectReason, SelfTradePrevention, Side, TimeInForce, Trade,
+    OrderResult, OrderSummary, Price, Quantity, RejectReason, SelfTradePrevention, Side,
+    TimeInForce, Trade,
 };
 
 #[inline(always)]
@@ -199,6 +200,11 @@ impl Book {
                     side,
                 },
             );
+            let summary = self.store.has_summaries().then_some(OrderSummary {
+                order_id: Some(call.context.position.0),
+                notional: Some(call.fill_notional),
+            });
+            self.set_summary(slot, summary);
             if time_in_force.has_expiry() {
                 self.link_new_order(slot, time_in_force);
             }
@@ -298,7 +304,9 @@ impl Book {
         } = self.store.levels[maker.containers[LEVEL_LIST]].get_key();
         let (timestamp, taker_side) = (call.context.timestamp, maker_side.get_opposite());
         let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
+        let notional = price.compute_notional(quantity);
         call.fill_count += 1;
+        call.fill_notional += notional;
         let has_trade_id = call.context.rules_version > RulesVersion::INITIAL;
         let trade_id = has_trade_id.then(|| call.get_trade_id());
         for (order, side, liquidity) in [
@@ -342,6 +350,8 @@ impl Book {
         if maker.open_quantity == 0 {
             self.remove_order(slot);
         } else {
+            let summary = self.store.find_summary(slot);
+            self.set_summary(slot, summary.map(|summary| summary.add_notional(notional)));
             self.update_order(
                 slot,
                 maker.client_order_id,

@@ -10,6 +10,7 @@ use kestrel_protocol::state_machine::Context;
 use crate::accounts::Account;
 use crate::book::Book;
 use crate::firm_counts::FirmIndex;
+use crate::market::{MarketChange, SymbolSet};
 use crate::matching::require;
 use crate::store::{LEVEL_LIST, LevelKey, Order};
 use crate::{ClientTag, RejectReason};
@@ -148,8 +149,12 @@ impl Book {
     /// Switches to `rules_version`, and frees the listings that the earlier rules have kept.
     #[cold]
     pub(crate) fn adopt_rules(&mut self, rules_version: RulesVersion) {
+        let may_have_had_copies = !self.store.has_initial_rules();
         self.set_rules_version(rules_version);
         if rules_version >= RulesVersion::V4 {
+            if may_have_had_copies {
+                self.change_market(MarketChange::FormerCopyFirms(u32::MAX));
+            }
             self.split_shared_expiry_lists();
         }
         let listing_count = self.store.listings.get_length() as Slot;
@@ -166,6 +171,7 @@ impl Book {
                 && self.store.listings[slot].is_unused()
                 && self.release_symbol(self.store.listings[slot].symbol)
             {
+                self.remember_symbol(SymbolSet::Released, self.store.listings[slot].symbol);
                 self.remove_listing(slot);
             }
         }
@@ -173,6 +179,7 @@ impl Book {
 
     /// Removes the limits, the lease and the notes of a revoked client, and releases its session names. Its orders stay.
     pub(crate) fn free_client(&mut self, firm: ReplicaId, client: ClientId) {
+        self.record_copy_end(firm, client);
         self.set_limits(client, None);
         self.set_lease(client, None);
         self.release_session_names(firm, client, None);

@@ -163,11 +163,14 @@ impl Book {
         order.links[SESSION_LIST] = self.store.orders[slot].links[SESSION_LIST];
         let expiry = self.store.find_expiry(slot);
         let cursor = self.store.find_cursor(slot);
+        let summary = self.store.find_summary(slot);
         self.remove_order(slot);
         if order.open_quantity > 0 {
             order.flags.set(OrderFlags::HAS_EXPIRY, false);
             order.flags.set(OrderFlags::HAS_CURSOR, false);
             let slot = self.rest_order(call, *order, LevelKey { price, ..key });
+            let notional = call.fill_notional;
+            self.set_summary(slot, summary.map(|summary| summary.add_notional(notional)));
             if let Some(expiry) = expiry {
                 self.link_expiry(slot, expiry);
             }

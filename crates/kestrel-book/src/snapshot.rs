@@ -6,7 +6,8 @@
 //! 1. A [`Header`].
 //! 2. One record per slot: a `u16` descriptor (the byte lengths of the id, the open and the cumulative quantity in four
 //!    bits each, then post-only and self-trade prevention), the successors in both lists as `u32`, and those three
-//!    values. Integers are little-endian. A free slot is the descriptor 0 alone.
+//!    values. Integers are little-endian. A free slot is the descriptor 0 alone. From version 4 on, the order's
+//!    [`crate::OrderSummary`] follows its record.
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
 //! 4. From version 2 on: the leases, the notes, the session names (from version 3 on), the annotations and the short
 //!    sales by ascending slot, the lists of expiries, and the state of the venue.
@@ -33,7 +34,7 @@ use crate::store::{
     Ends, LEVEL_LIST, LevelKey, Links, Order, OrderFlags, Owner, SESSION_LIST, Store,
 };
 use crate::{
-    Annotation, BookConfiguration, ClientLimits, ClientOrderId, ClientTag, Price,
+    Annotation, BookConfiguration, ClientLimits, ClientOrderId, ClientTag, OrderSummary, Price,
     SelfTradePrevention, Side, Symbol,
 };
 
@@ -105,6 +106,7 @@ fn encode_parts(store: &Store) -> EncodedParts {
     }
 
     parts.has_extension = true;
+    parts.has_summaries = store.has_summaries();
     parts.leases = codec::encode(&(&store.leases.leases, &store.leases.notes));
     if store.rules_version >= RulesVersion::V3 {
         codec::encode_into(&store.session_names.list_claims(), &mut parts.leases);
@@ -257,7 +259,7 @@ pub fn read_snapshot(
             .accounts
             .update_account(client, |account| account.limits = Some(limits));
     }
-    read_orders(&mut store, header.slot_count, &mut input)?;
+    read_orders(&mut store, version, header.slot_count, &mut input)?;
     let (level_heads, session_heads) = codec::decode_prefix(&mut input)?;
     read_sessions(&mut store, session_heads, find_firm)?;
     read_levels(&mut store, level_heads)?;
@@ -270,12 +272,20 @@ pub fn read_snapshot(
     Ok((configuration, store))
 }
 
-fn read_orders(store: &mut Store, slot_count: u32, input: &mut &[u8]) -> Result<(), DecodeError> {
+fn read_orders(
+    store: &mut Store,
+    version: RulesVersion,
+    slot_count: u32,
+    input: &mut &[u8],
+) -> Result<(), DecodeError> {
     let mut free_count = 0;
-    for _ in 0..slot_count {
+    for slot in 0..slot_count {
         let order = decode_record(input)?;
         free_count += usize::from(order.open_quantity == 0);
         store.orders.elements.push(order);
+        if version >= RulesVersion::V4 && order.open_quantity > 0 {
+            store.set_summary(slot, codec::decode_prefix::<OrderSummary>(input)?.into());
+        }
     }
     for _ in 0..free_count {
         let slot = take_integer(input, 4)? as Slot;

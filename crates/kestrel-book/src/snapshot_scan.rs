@@ -12,10 +12,13 @@ use serde::Serialize;
 
 use crate::snapshot::{PREFETCH_DISTANCE, RECORD_BYTES_MAX, encode_record};
 use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, SESSION_LIST, Store};
+use crate::summaries::SummaryRecord;
 use crate::{Annotation, OrderCursor};
 
 /// Records are assembled in a buffer of this size, which stays in the L1 cache.
 const BUFFER_BYTES: usize = 8192;
+/// The longest encoding of an [`crate::OrderSummary`].
+const SUMMARY_BYTES_MAX: usize = 1 + 10 + 1 + 19;
 
 /// What a snapshot stores about an order outside its record.
 struct OrderDetails {
@@ -31,9 +34,10 @@ struct OrderDetails {
 struct OrderImages {
     /// One bit per slot.
     saved_slots: Vec<u64>,
-    /// The slot of each image that has not been written, and its index in `orders` and `details`.
+    /// The slot of each image that has not been written, and its index in the following arrays.
     unwritten: BinaryHeap<Reverse<(Slot, u32)>>,
     orders: SegmentedArray<Order>,
+    summaries: SegmentedArray<SummaryRecord>,
     details: SegmentedArray<Option<Box<OrderDetails>>>,
 }
 
@@ -59,6 +63,8 @@ impl EncodedList {
 /// The parts of a snapshot that follow the records and depend on no order. They are encoded at its start.
 #[derive(Default)]
 pub struct EncodedParts {
+    /// Whether the version has a summary after each record.
+    pub has_summaries: bool,
     pub free_slots: Vec<u8>,
     /// Whether the version has the following parts.
     pub has_extension: bool,
@@ -107,7 +113,7 @@ impl SnapshotScan {
             }
 
             let order = &store.orders[slot];
-            output.write_record(order);
+            output.write_record(order, store.summaries.get_record(slot));
             if has_details(order) {
                 self.add_details(slot, order, store.read_details(slot));
             }
@@ -168,16 +174,22 @@ fn has_details(order: &Order) -> bool {
 }
 
 struct RecordWriter<'a> {
-    buffer: [u8; BUFFER_BYTES + RECORD_BYTES_MAX],
+    buffer: [u8; BUFFER_BYTES + RECORD_BYTES_MAX + SUMMARY_BYTES_MAX],
     length: usize,
+    has_summaries: bool,
     output: &'a mut Vec<u8>,
 }
 
 impl RecordWriter<'_> {
     #[inline(always)]
-    fn write_record(&mut self, order: &Order) {
+    fn write_record(&mut self, order: &Order, summary: SummaryRecord) {
         let record = self.buffer[self.length..].first_chunk_mut();
         self.length += encode_record(order, record.expect("the buffer has room for a record"));
+        if self.has_summaries && order.open_quantity > 0 {
+            let bytes =
+                postcard::to_slice(&summary.to_summary(order), &mut self.buffer[self.length..]);
+            self.length += bytes.expect("the buffer has room for a summary").len();
+        }
         if self.length >= BUFFER_BYTES {
             self.flush_buffer();
         }
@@ -213,6 +225,7 @@ impl Store {
         let mut writer = RecordWriter {
             buffer: [0; _],
             length: 0,
+            has_summaries: scan.parts.has_summaries,
             output,
         };
         while let Some(&Reverse((slot, index))) = scan.images.unwritten.peek()
@@ -221,7 +234,7 @@ impl Store {
             scan.images.unwritten.pop();
             let (order, details) = (scan.images.orders[index], scan.images.details[index].take());
             scan.write_unchanged_orders(self, slot, &mut writer);
-            writer.write_record(&order);
+            writer.write_record(&order, scan.images.summaries[index]);
             if let Some(details) = details {
                 scan.add_details(slot, &order, *details);
             }
@@ -251,7 +264,7 @@ impl Store {
         }
     }
 
-    /// Must precede every change of the record, the annotation or the expiry successor of the slots that `list_slots`
+    /// Must precede every change of the record, the summary, the annotation or the expiry successor of the slots that `list_slots`
     /// returns. Those may be free, new or [`NO_SLOT`].
     #[inline(always)]
     pub fn save_images<const COUNT: usize>(
@@ -284,6 +297,7 @@ impl Store {
                     .unwritten
                     .push(Reverse((slot, images.orders.get_length() as u32)));
                 images.orders.push(order);
+                images.summaries.push(self.summaries.get_record(slot));
                 images
                     .details
                     .push(has_details(&order).then(|| Box::new(self.read_details(slot))));

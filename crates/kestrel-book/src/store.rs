@@ -26,6 +26,7 @@ use crate::prefetch::SlotHints;
 use crate::session_names::SessionNames;
 use crate::snapshot_scan::SnapshotScan;
 use crate::spans::Spans;
+use crate::summaries::Summaries;
 use crate::{Annotation, ClientOrderId, MarketRules, Price, Side, Symbol};
 
 /// Maps prices to numbers that ascend from the best price of `side` to the worst.
@@ -59,6 +60,7 @@ pub struct Store {
     overflow_counts: OverflowCounts,
     pub spans: Spans,
     pub annotations: Annotations,
+    pub summaries: Summaries,
     pub cursors: Cursors,
     pub leases: Leases,
     pub session_names: SessionNames,

@@ -88,11 +88,13 @@ impl Book {
         )?;
 
         let key = self.store.levels[order.containers[LEVEL_LIST]].get_key();
+        let summary = self.store.find_summary(slot);
         self.remove_order(slot);
         order.owner = owner;
         order.flags.set(OrderFlags::HAS_CURSOR, false);
         order.links[SESSION_LIST].next = NO_SLOT;
-        self.insert_order(order, key);
+        let slot = self.insert_order(order, key);
+        self.set_summary(slot, summary);
         Ok(OperationResult::Applied)
     }
 }

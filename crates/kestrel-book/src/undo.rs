@@ -12,9 +12,10 @@ use crate::leases::NoteKey;
 use crate::market::{Expiry, ExpiryListKey, MarketChange};
 use crate::session_names::{NameClaim, NameKey};
 use crate::store::{LEVEL_LIST, LevelKey, Links, Order, OrderFlags, Owner, Store};
+use crate::summaries::SummaryRecord;
 use crate::{
-    Annotation, ClientLimits, ClientOrderId, ClientTag, Lease, OrderCursor, SelfTradePrevention,
-    Symbol,
+    Annotation, ClientLimits, ClientOrderId, ClientTag, Lease, OrderCursor, OrderSummary,
+    SelfTradePrevention, Symbol,
 };
 
 /// The inverse of one change.
@@ -51,6 +52,7 @@ enum UndoEntry {
     UnlinkExpiry(Slot),
     SetCursor(Slot, Option<OrderCursor>),
     FreeCursorIndex,
+    SetSummary(Slot, SummaryRecord),
     /// Stands for the last [`OwningEntry`].
     Owning,
 }
@@ -129,6 +131,7 @@ impl UndoEntry {
             Self::LinkExpiry { slot, key, next } => store.link_expiry(slot, key, next),
             Self::UnlinkExpiry(slot) => drop(store.unlink_expiry(slot)),
             Self::SetCursor(slot, cursor) => drop(store.set_cursor(slot, cursor)),
+            Self::SetSummary(slot, record) => _ = store.set_summary(slot, record),
             Self::FreeCursorIndex => store.cursors.issued_count -= 1,
             Self::Owning => {
                 let (_, entry) = owning_entries
@@ -261,6 +264,15 @@ impl Book {
         let previous = self.store.set_annotation(slot, annotation);
         self.undo_log
             .record_owning(OwningEntry::Annotation(slot, previous));
+    }
+
+    /// `summary` is `None` under the rules that have none.
+    #[inline]
+    pub(crate) fn set_summary(&mut self, slot: Slot, summary: Option<OrderSummary>) {
+        if let Some(summary) = summary {
+            let previous = self.store.set_summary(slot, summary.into());
+            self.undo_log.record(UndoEntry::SetSummary(slot, previous));
+        }
     }
 
     pub(crate) fn set_post_only(&mut self, slot: Slot, is_post_only: bool) {

@@ -53,6 +53,22 @@ impl Symbol {
         Self(self.0.map(|byte| byte.to_ascii_uppercase()))
     }
 
+    /// Returns whether `other` differs only in letter case and by at most one inserted, removed, changed or transposed character.
+    pub fn is_similar_to(self, other: Self) -> bool {
+        let [own, other] = [self, other].map(Self::to_uppercase);
+        let (mut own, mut other) = (own.as_str().as_bytes(), other.as_str().as_bytes());
+        while !own.is_empty() && own.first() == other.first() {
+            (own, other) = (&own[1..], &other[1..]);
+        }
+        while !own.is_empty() && own.last() == other.last() {
+            (own, other) = (&own[..own.len() - 1], &other[..other.len() - 1]);
+        }
+        match (own, other) {
+            ([first, second], _) => other == [*second, *first],
+            _ => own.len().max(other.len()) <= 1,
+        }
+    }
+
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0)
             .expect("a symbol is ASCII")

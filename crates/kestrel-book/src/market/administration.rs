@@ -283,6 +283,9 @@ impl Book {
                 }
             });
         }
+        if !is_enabled {
+            self.record_copy_end(context.firm, context.client);
+        }
         self.change_market(MarketChange::DropCopy(
             context.firm,
             context.client,

@@ -4,6 +4,7 @@ use kestrel_memory::Slot;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::{Audience, Authority, EventSink};
 
+use super::MarketChange;
 use crate::book::{Book, Call};
 use crate::store::Order;
 use crate::{
@@ -36,6 +37,28 @@ impl Book {
         Sink::IS_ENABLED && !self.store.market.drop_copies.is_empty()
     }
 
+    /// See [`crate::ClientInfo::has_other_copy_gateway`].
+    pub(super) fn has_other_copy_gateway(&self, firm: ReplicaId, client: ClientId) -> bool {
+        let market = &self.store.market;
+        let mut others = market
+            .iter_drop_copies(firm)
+            .filter(|other| *other != client);
+        market.former_copy_firms & 1 << firm.0 != 0
+            || others.any(|other| self.store.leases.get_term(other) > 0)
+    }
+
+    /// Must precede the end of the copies of `client`, and the removal of its lease.
+    pub(crate) fn record_copy_end(&mut self, firm: ReplicaId, client: ClientId) {
+        let market = &self.store.market;
+        if self.store.rules_version >= RulesVersion::V4
+            && market.drop_copies.contains(&(firm, client))
+            && self.store.leases.get_term(client) > 0
+        {
+            let firms = market.former_copy_firms | 1 << firm.0;
+            self.change_market(MarketChange::FormerCopyFirms(firms));
+        }
+    }
+
     /// Copies the order at `slot`, before it changes.
     #[cold]
     pub(crate) fn copy_order(&self, call: &mut Call<impl EventSink>, slot: Slot) {
@@ -49,6 +72,7 @@ impl Book {
                     client: owner.client,
                     session: owner.session,
                     order: self.describe_listed_order(slot),
+                    summary: self.store.find_summary(slot),
                 }))
             });
         }

@@ -16,8 +16,10 @@ mod rule_changes;
 mod rules;
 mod skip_index;
 mod state;
+mod symbol_sets;
 mod trading_dates;
 
+pub use self::symbol_sets::{REMEMBERED_SYMBOLS_MAX, SymbolSet};
 pub(crate) use bands::is_significant_fill;
 pub use bands::{
     BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, REFERENCE_NOTIONAL_MIN,

@@ -173,6 +173,11 @@ pub struct ClientInfo {
     pub order_count: u32,
     pub kill_switch: KillSwitch,
     pub is_drop_copy: bool,
+    /// Whether a gateway may have served the firm's copies under another key, or before this key's current copies began.
+    /// Only a drop copy client can have it set, from rules version 4 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(deserialize_with = "crate::event::read_appended_field")]
+    pub has_other_copy_gateway: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

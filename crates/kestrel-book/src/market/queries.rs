@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 use kestrel_protocol::state_machine::Context;
 
+use super::SymbolSet;
 use crate::book::Book;
 use crate::store::Owner;
 use crate::work::RESULT_ENTRY_WORK_UNITS;
@@ -27,21 +28,28 @@ impl Book {
     pub(super) fn list_symbols(&mut self, start: Option<Symbol>) -> OperationResult {
         let market = &self.store.market;
         let start = start.map_or(Bound::Unbounded, Bound::Included);
-        let mut listings = (self.store.listed_symbols.range((start, Bound::Unbounded)))
-            .filter_map(|&symbol| Some(&self.store.listings[self.store.find_listing(symbol)?]));
-        let page = listings.by_ref().take(SYMBOL_PAGE_SIZE).map(|listing| {
-            let state = market.get_symbol(listing.symbol);
+        let sets = [
+            &self.store.listed_symbols,
+            self.get_symbol_set(SymbolSet::Resumed),
+        ];
+        let names = sets.map(|set| {
+            set.range((start, Bound::Unbounded))
+                .take(SYMBOL_PAGE_SIZE + 1)
+        });
+        let mut names = BTreeSet::from_iter(names.into_iter().flatten().copied()).into_iter();
+        let page = names.by_ref().take(SYMBOL_PAGE_SIZE).map(|symbol| {
+            let state = market.get_symbol(symbol);
+            let listing = self.store.find_listing(symbol);
             SymbolInfo {
-                symbol: listing.symbol,
-                is_halted: listing.is_halted,
+                symbol,
+                is_halted: listing.is_some_and(|slot| self.store.listings[slot].is_halted),
                 rules: state.rules.unwrap_or(market.rules.symbols),
                 has_own_rules: state.rules.is_some(),
                 reference_price: state.reference_price,
             }
         });
         let symbols = Vec::from_iter(page);
-        let next = listings.next().map(|listing| listing.symbol);
-        drop(listings);
+        let next = names.next();
 
         self.work_units += RESULT_ENTRY_WORK_UNITS * symbols.len() as u64;
         OperationResult::Symbols { symbols, next }
@@ -51,12 +59,16 @@ impl Book {
         let market = &self.store.market;
         let client = context.client;
         let account = self.store.accounts.find_account(client);
+        let is_drop_copy = market.drop_copies.contains(&(context.firm, client));
         OperationResult::Client(Box::new(ClientInfo {
             limits: self.get_limits(account),
             rules: market.get_client_rules(client),
             order_count: account.order_count,
             kill_switch: market.get_control((client, None)).kill_switch,
-            is_drop_copy: market.drop_copies.contains(&(context.firm, client)),
+            is_drop_copy,
+            has_other_copy_gateway: is_drop_copy
+                && context.rules_version >= RulesVersion::V4
+                && self.has_other_copy_gateway(context.firm, client),
         }))
     }
 

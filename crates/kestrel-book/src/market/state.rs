@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::bands::BandHistory;
 use super::expiries::ExpiryCutoff;
 use super::skip_index::SkipIndex;
+use super::symbol_sets::{SymbolSet, SymbolSets};
 use super::trading_dates::PastDates;
 use crate::store::Owner;
 use crate::{
@@ -73,6 +74,9 @@ pub enum MarketChange {
     BandHistory(Symbol, BandHistory),
     ClientRules(ClientId, Option<ClientRules>),
     DropCopy(ReplicaId, ClientId, bool),
+    FormerCopyFirms(u32),
+    /// Adds a symbol to a set, or with `false` removes it.
+    Membership(SymbolSet, Symbol, bool),
     Control(Scope, Control),
 }
 
@@ -93,6 +97,9 @@ pub struct Market {
     band_histories: HashMap<Symbol, BandHistory>,
     client_rules: HashMap<ClientId, ClientRules>,
     pub drop_copies: BTreeSet<(ReplicaId, ClientId)>,
+    /// One bit for each firm that may have had a drop copy gateway whose copies have ended.
+    pub former_copy_firms: u32,
+    pub symbol_sets: SymbolSets,
     pub controls: BTreeMap<Scope, Control>,
 
     // Indexes of `controls`.
@@ -118,6 +125,8 @@ impl Default for Market {
             band_histories: HashMap::default(),
             client_rules: HashMap::default(),
             drop_copies: BTreeSet::new(),
+            former_copy_firms: 0,
+            symbol_sets: SymbolSets::default(),
             controls: BTreeMap::new(),
             lease_deadlines: BTreeSet::new(),
             removals: BTreeMap::new(),
@@ -225,6 +234,15 @@ impl Market {
                     .extend(is_enabled.then_some((firm, client)));
                 MarketChange::DropCopy(firm, client, was_enabled)
             }
+            MarketChange::FormerCopyFirms(firms) => {
+                MarketChange::FormerCopyFirms(replace(&mut self.former_copy_firms, firms))
+            }
+            MarketChange::Membership(set, symbol, is_member) => {
+                let symbols = &mut self.symbol_sets[set as usize];
+                let was_member = symbols.remove(&symbol);
+                symbols.extend(is_member.then_some(symbol));
+                MarketChange::Membership(set, symbol, was_member)
+            }
             MarketChange::Control(scope, control) => {
                 MarketChange::Control(scope, self.replace_control(scope, control))
             }
@@ -289,6 +307,7 @@ impl Market {
         }
         if version >= RulesVersion::V4 {
             codec::encode_into(&self.past_dates, output);
+            codec::encode_into(&(self.former_copy_firms, &self.symbol_sets), output);
         }
     }
 
@@ -321,6 +340,7 @@ impl Market {
         }
         if version >= RulesVersion::V4 {
             market.past_dates = codec::decode_prefix(input)?;
+            (market.former_copy_firms, market.symbol_sets) = codec::decode_prefix(input)?;
         }
         market.apply_change(MarketChange::Rules(Box::new(image.rules)));
         Ok(market)

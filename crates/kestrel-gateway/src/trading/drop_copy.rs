@@ -2,7 +2,8 @@
 //!
 //! The book precedes each change of a resting order with that order, so a report depends on no earlier request. A taker's
 //! fills precede the copy of their request, and are held until it arrives. The session also keeps the firm's resting
-//! orders, because the book has no OrderID and no notional for one without a tag, and rules version 2 copied no orders.
+//! orders, because the book has no OrderID and no notional for an untagged one from before rules version 4, and rules
+//! version 2 copied no orders.
 
 use kestrel_book::{
     Annotation, CancelCause, ClientOrderId, ClientTag, CopiedChange, CopiedOrder, DropCopy, Event,
@@ -160,10 +161,15 @@ impl SessionStore {
                 .filter(|order| order.state.cumulative_quantity == state.cumulative_quantity)
                 .map(|order| order.annotation),
         };
-        let order = match annotation {
+        let mut order = match annotation {
             Some(annotation) => TaggedOrder { state, annotation },
             None => annotate_unseen_order(state),
         };
+        if let (None, Some(summary)) = (&copy.order.annotation, copy.summary) {
+            let annotation = &mut order.annotation;
+            annotation.order_id = summary.order_id.unwrap_or(annotation.order_id);
+            annotation.notional = summary.notional.unwrap_or(annotation.notional);
+        }
         self.put_row(address.compute_key(), &StoredOrder { address, order });
     }
 

@@ -94,6 +94,7 @@ pub struct Cluster {
     /// How far the timestamps of operations are behind the clock of the gateways and the traders.
     pub clock_lag_us: u64,
     pub pace: Pace,
+    pub rules_version: RulesVersion,
     /// Every request that has executed, with its result.
     pub executions: Vec<(ClientId, Request, OperationResult)>,
     /// The events before this index are no longer served.
@@ -144,6 +145,7 @@ impl Cluster {
             now,
             clock_lag_us: 0,
             pace: Pace::IMMEDIATE,
+            rules_version: RulesVersion::CURRENT,
             executions: Vec::new(),
             first_event_index: 0,
             joined_events: 0..0,
@@ -200,7 +202,7 @@ impl Cluster {
             authority,
             position,
             timestamp: Timestamp(self.now.wall.0 - self.clock_lag_us),
-            rules_version: RulesVersion::CURRENT,
+            rules_version: self.rules_version,
         };
         self.apply_operation(context, operation)
     }
@@ -232,7 +234,7 @@ impl Cluster {
             self.apply_batch(BatchContext {
                 position: Position(self.history.len() as u64),
                 timestamp: self.now.wall,
-                rules_version: RulesVersion::CURRENT,
+                rules_version: self.rules_version,
                 clock_skew_max_us: CLOCK_SKEW_MAX_US,
             });
         }

@@ -165,7 +165,7 @@ fn unread_copies_are_bounded_and_expired_events_are_announced() {
 }
 
 #[test]
-fn unseen_order_without_a_tag_is_copied_with_its_terms_and_no_guessed_average_price() {
+fn unseen_order_without_a_tag_is_copied_with_its_terms_and_its_average_price() {
     let mut world = World::start();
     world.enter_other_order(Side::Buy, 2, 12);
     enter_untagged_order(&mut world, 1, 5);
@@ -180,8 +180,5 @@ fn unseen_order_without_a_tag_is_copied_with_its_terms_and_no_guessed_average_pr
     }));
     let owner = (ClientId(2), SessionId(7));
     (world.get_cluster()).execute_operation(owner, Authority::Client, &replace);
-    world.expect_message_of(
-        BETA,
-        "150=5|11=2|41=1|37=NONE|38=9|14=2|151=7|59=1|6=0.0000",
-    );
+    world.expect_message_of(BETA, "150=5|11=2|41=1|38=9|14=2|151=7|59=1|6=12.0000");
 }

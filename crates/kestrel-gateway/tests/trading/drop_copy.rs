@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use kestrel_book::{ClientOrderId, MarketOperation, NewOrder, Operation, Quantity, Side};
+use kestrel_book::{
+    ClientOrderId, MarketOperation, NewOrder, Operation, Quantity, Replacement, Side,
+};
 use kestrel_client::{ClientId, SessionId};
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::ids::{ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::Authority;
 
 use crate::failover::TAKEOVER_DURATION;
 use crate::incomplete_history::discard_events;
 use crate::recovery::{BUY, CONFIRMATION_DURATION};
 use crate::revocation::set_drop_copy;
+use crate::trader::Received;
 use crate::world::{ALPHA, BETA, World};
 
 pub const COPY_CLIENT: ClientId = ClientId(1);
@@ -195,15 +198,60 @@ fn id_that_is_reused_while_the_drop_copy_is_off_does_not_get_the_earlier_order_i
 }
 
 #[test]
-#[should_panic(expected = "known issue: the copy has no OrderID")]
-fn known_issue_copy_of_an_older_order_without_a_name_lacks_its_order_id() {
+fn copy_of_an_older_order_without_a_name_has_its_order_id_and_average_price() {
     let mut world = World::start();
-    enter_untagged_order(&mut world, 1, 1);
-    start_drop_copy(&mut world);
+    world.enter_other_order(Side::Buy, 1, 13);
+    let order_id = world.get_cluster().get_history_length();
+    enter_untagged_order(&mut world, 1, 9);
     world.enter_other_order(Side::Buy, 1, 10);
-    let fill = world.expect_message_of(BETA, "150=F|198=2-7-1");
+    world.enter_other_order(Side::Buy, 1, 9);
+    let replace = codec::encode(&Operation::Replace(Replacement {
+        client_order_id: ClientOrderId(2),
+        original_client_order_id: ClientOrderId(1),
+        price: "8".parse().unwrap(),
+        quantity: Quantity(9),
+        includes_fills: true,
+    }));
+    let owner = (ClientId(2), SessionId(7));
+    (world.get_cluster()).execute_operation(owner, Authority::Client, &replace);
+
+    start_drop_copy(&mut world);
+    world.enter_other_order(Side::Buy, 1, 8);
+    world.expect_message_of(
+        BETA,
+        &format!("150=F|198=2-7-2|37={order_id}|14=4|6=10.0000"),
+    );
+}
+
+/// Returns the copy of the third fill of an order that has entered under rules version 3, with `early_fill_count` fills
+/// under those rules. The drop copy starts after the second fill.
+fn copy_fill_of_an_order_of_version_3(early_fill_count: usize) -> Received {
+    let mut world = World::new(0);
+    world.get_cluster().rules_version = RulesVersion::V3;
+    enter_untagged_order(&mut world, 1, 9);
+    for index in 0..2 {
+        if index == early_fill_count {
+            world.get_cluster().rules_version = RulesVersion::V4;
+        }
+        world.enter_other_order(Side::Buy, 1, 10);
+    }
+    start_drop_copy(&mut world);
+    world.traders[BETA].inbox.clear();
+    world.enter_other_order(Side::Buy, 1, 10);
+    world.expect_message_of(BETA, "150=F|198=2-7-1|14=3")
+}
+
+#[test]
+fn copy_of_an_order_of_earlier_rules_has_an_average_price_only_if_all_its_fills_are_later() {
+    copy_fill_of_an_order_of_version_3(0).assert_fields("6=10.0000");
+    copy_fill_of_an_order_of_version_3(1).assert_fields("6=0.0000");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy has no OrderID")]
+fn known_issue_copy_of_an_order_of_earlier_rules_lacks_its_order_id() {
     assert!(
-        fill.get_value(37) != Some("NONE"),
+        copy_fill_of_an_order_of_version_3(0).get_value(37) != Some("NONE"),
         "known issue: the copy has no OrderID"
     );
 }

@@ -344,6 +344,7 @@ fn rebuilt_drop_copy_forgets_the_orders_from_before_a_confirmed_gap() {
     enter_untagged_order(&mut world, 0, 1);
     set_drop_copy(&mut world, COPY_CLIENT, false);
     world.enter_other_order(Side::Buy, 1, 10);
+    let order_id = world.get_cluster().get_history_length();
     enter_untagged_order(&mut world, 0, 1);
     set_drop_copy(&mut world, COPY_CLIENT, true);
     world.run_for(2 * TAKEOVER_DURATION);
@@ -354,7 +355,7 @@ fn rebuilt_drop_copy_forgets_the_orders_from_before_a_confirmed_gap() {
     world.start_gateway(COPY_HOST).unwrap();
     assert!(world.try_log_on(BETA, COPY_HOST, true));
     world.enter_other_order(Side::Buy, 1, 10);
-    world.expect_message_of(BETA, "150=F|37=NONE");
+    world.expect_message_of(BETA, &format!("150=F|37={order_id}"));
 }
 
 #[test]

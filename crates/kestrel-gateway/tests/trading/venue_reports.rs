@@ -97,13 +97,13 @@ fn logon_reports_the_end_of_each_halt_that_the_trader_was_told_of() {
 }
 
 #[test]
-fn logon_after_a_takeover_reports_the_venue_and_every_listed_symbol() {
+fn logon_after_a_takeover_reports_the_venue_and_every_listed_or_resumed_symbol() {
     let mut world = disconnect_during_halts();
     world.kill_gateway(0);
     set_halts(&mut world, false);
     world.start_gateway(1).unwrap();
     assert!(world.try_log_on(ALPHA, 1, true));
-    assert_eq!(take_statuses(&mut world), ["X 3", "venue 2"]);
+    assert_eq!(take_statuses(&mut world), ["EMPTY 3", "X 3", "venue 2"]);
 }
 
 #[test]

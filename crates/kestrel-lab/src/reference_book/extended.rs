@@ -74,6 +74,10 @@ impl Extension {
         *tag_bytes = *tag_bytes + length - previous.as_bytes().len() as u64;
     }
 
+    pub fn has_lease(&self, client: ClientId) -> bool {
+        self.leases.get(&client).is_some_and(|lease| lease.term > 0)
+    }
+
     pub fn remove_client(&mut self, firm: ReplicaId, client: ClientId) {
         self.leases.remove(&client);
         self.session_names
@@ -279,6 +283,7 @@ impl ReferenceBook {
         for &(firm, reader) in &self.venue.drop_copies {
             if self.rules_version >= RulesVersion::V3 && firm == self.venue.firms[&client] {
                 let tagged = self.extension.find_order(order.key);
+                let summary = (self.rules_version >= RulesVersion::V4).then_some(order.summary);
                 let order = ListedOrder {
                     state: order.to_state(),
                     annotation: tagged.map(|tagged| tagged.annotation),
@@ -287,6 +292,7 @@ impl ReferenceBook {
                     client,
                     session,
                     order,
+                    summary,
                 };
                 emit(
                     Audience::Client(reader),

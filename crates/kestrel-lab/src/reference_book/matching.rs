@@ -63,6 +63,10 @@ impl Order {
             }),
             open_quantity: new.quantity.0,
             cumulative_quantity: 0,
+            summary: kestrel_book::OrderSummary {
+                order_id: (context.rules_version >= RulesVersion::V4).then_some(context.position.0),
+                notional: Some(0),
+            },
             is_post_only: new.is_post_only,
             is_short_sale: new.is_short_sale,
             expiry: venue.to_expiry(new.time_in_force),
@@ -417,6 +421,9 @@ fn fill_orders(
     for (order, liquidity) in [(taker, Liquidity::Taker), (maker, Liquidity::Maker)] {
         order.open_quantity -= quantity.0;
         order.cumulative_quantity += quantity.0;
+        order.summary.notional = (order.summary.notional)
+            .filter(|_| context.rules_version >= RulesVersion::V4)
+            .map(|sum| sum + u128::from(trade.price.0) * u128::from(quantity.0));
         let execution = Execution {
             timestamp: trade.timestamp,
             session: order.key.session,

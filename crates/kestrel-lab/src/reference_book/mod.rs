@@ -18,14 +18,15 @@ mod venue;
 mod venue_operations;
 mod work;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
     BookConfiguration, CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel,
     DepthUpdate, EventKind, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, OrderCursor,
-    OrderResult, Price, Quantity, RejectReason, Request, SelfTradePrevention, Side, Symbol,
+    OrderResult, Price, Quantity, REMEMBERED_SYMBOLS_MAX, RejectReason, Request,
+    SelfTradePrevention, Side, Symbol,
 };
 
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
@@ -71,6 +72,7 @@ struct Order {
     price: Price,
     open_quantity: u64,
     cumulative_quantity: u64,
+    summary: kestrel_book::OrderSummary,
     is_post_only: bool,
     is_short_sale: bool,
     expiry: Option<Expiry>,
@@ -154,6 +156,11 @@ pub struct ReferenceBook {
     client_quotas: HashMap<ClientId, Quotas>,
     /// The symbols that the current operation may have left unused.
     changed_symbols: Vec<Symbol>,
+    /// The symbols that have been removed from `markets`, and those whose halt has ended, from rules version 4 on.
+    released_symbols: BTreeSet<Symbol>,
+    resumed_symbols: BTreeSet<Symbol>,
+    /// The firms with a drop copy gateway whose copies have ended. `None` if earlier rules may have had one in any firm.
+    former_copy_firms: Option<BTreeSet<ReplicaId>>,
     work_units: u64,
     venue: Venue,
 }
@@ -180,6 +187,9 @@ impl ReferenceBook {
             firm_quotas: HashMap::default(),
             client_quotas: HashMap::default(),
             changed_symbols: Vec::new(),
+            released_symbols: BTreeSet::new(),
+            resumed_symbols: BTreeSet::new(),
+            former_copy_firms: Some(BTreeSet::new()),
             work_units: 0,
         }
     }
@@ -321,6 +331,17 @@ impl ReferenceBook {
                 !self.markets.contains_key(&upper_case),
                 RejectReason::UnknownSymbol,
             )?;
+            if self.is_new_symbol(symbol) {
+                let (orders, next) = self.get_page(context, None, MASS_CANCEL_ORDERS_MAX)?;
+                let index = orders
+                    .iter()
+                    .position(|order| order.symbol.is_similar_to(symbol));
+                self.work_units += index.map_or(orders.len(), |index| index + 1) as u64;
+                require(
+                    index.is_none() && next.is_none(),
+                    RejectReason::UnknownSymbol,
+                )?;
+            }
         }
         let (mut orders, next) = self.get_page(context, start, MASS_CANCEL_ORDERS_MAX)?;
         if context.rules_version > RulesVersion::INITIAL && !self.may_match(context, symbol, side) {
@@ -334,6 +355,13 @@ impl ReferenceBook {
         });
         let next = self.issue_cursor(next);
         Ok(self.cancel_orders(context, &orders, next, CancelReason::MassCancel, emit))
+    }
+
+    fn is_new_symbol(&self, symbol: Symbol) -> bool {
+        self.rules_version >= RulesVersion::V4
+            && self.released_symbols.len() < REMEMBERED_SYMBOLS_MAX
+            && !self.released_symbols.contains(&symbol)
+            && !self.markets.contains_key(&symbol)
     }
 
     fn cancel_client_orders(
@@ -389,6 +417,13 @@ impl ReferenceBook {
         self.check_symbol_capacity(symbol)?;
         self.changed_symbols.push(symbol);
         let market = self.markets.entry(symbol).or_default();
+        if market.is_halted
+            && is_halted == Some(false)
+            && self.rules_version >= RulesVersion::V4
+            && self.resumed_symbols.len() < REMEMBERED_SYMBOLS_MAX
+        {
+            self.resumed_symbols.insert(symbol);
+        }
         market.is_halted = is_halted.unwrap_or(market.is_halted);
         emit(
             Audience::Public,

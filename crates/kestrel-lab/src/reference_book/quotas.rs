@@ -82,6 +82,11 @@ impl ReferenceBook {
 
     /// Removes the limits, the lease and the notes of a revoked client.
     pub fn release_client(&mut self, firm: ReplicaId, client: ClientId) {
+        if self.venue.drop_copies.contains(&(firm, client)) && self.extension.has_lease(client) {
+            self.former_copy_firms
+                .iter_mut()
+                .for_each(|firms| _ = firms.insert(firm));
+        }
         self.accounts.entry(client).or_default().limits = None;
         self.extension.remove_client(firm, client);
         self.venue.client_rules.remove(&client);
@@ -215,6 +220,9 @@ impl ReferenceBook {
 
     pub(super) fn adopt_rules(&mut self, rules_version: RulesVersion) {
         if rules_version > self.rules_version {
+            if self.rules_version > RulesVersion::INITIAL {
+                self.former_copy_firms = None;
+            }
             self.rules_version = rules_version;
             if rules_version >= RulesVersion::V4 {
                 for key in Vec::from_iter(self.venue.expiring_orders.values().copied()) {
@@ -245,6 +253,11 @@ impl ReferenceBook {
                 && market.sides.iter().all(|levels| levels.is_empty())
             {
                 self.markets.remove(&symbol);
+                if self.rules_version >= RulesVersion::V4
+                    && self.released_symbols.len() < kestrel_book::REMEMBERED_SYMBOLS_MAX
+                {
+                    self.released_symbols.insert(symbol);
+                }
                 self.venue.references.remove(&symbol);
             }
         }

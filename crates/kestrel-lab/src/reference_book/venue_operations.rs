@@ -156,6 +156,11 @@ impl ReferenceBook {
                     )?;
                     venue.drop_copies.insert((firm, client));
                 }
+                if was_enabled && !is_enabled && self.extension.has_lease(client) {
+                    self.former_copy_firms
+                        .iter_mut()
+                        .for_each(|firms| _ = firms.insert(firm));
+                }
                 if was_enabled != is_enabled && context.rules_version >= RulesVersion::V4 {
                     let others = venue
                         .drop_copies
@@ -306,6 +311,7 @@ impl ReferenceBook {
                     .map_or(0, |account| account.order_count),
                 kill_switch: venue.get_kill_switch((client, None)),
                 is_drop_copy: venue.drop_copies.contains(&(context.firm, client)),
+                has_other_copy_gateway: self.has_other_copy_gateway(context),
             })),
             MarketOperation::ListSymbols { start } => self.list_symbols(start),
             MarketOperation::ListSessions { start } => self.list_sessions(client, start),
@@ -313,17 +319,35 @@ impl ReferenceBook {
         })
     }
 
+    fn has_other_copy_gateway(&self, context: &Context) -> bool {
+        let copies = &self.venue.drop_copies;
+        let is_other_gateway = |&(firm, client): &(_, ClientId)| {
+            firm == context.firm && client != context.client && self.extension.has_lease(client)
+        };
+        context.rules_version >= RulesVersion::V4
+            && copies.contains(&(context.firm, context.client))
+            && (copies.iter().any(is_other_gateway)
+                || self
+                    .former_copy_firms
+                    .as_ref()
+                    .is_none_or(|firms| firms.contains(&context.firm)))
+    }
+
     fn list_symbols(&mut self, start: Option<Symbol>) -> OperationResult {
         let names = BTreeSet::from_iter(
             self.markets
                 .keys()
+                .chain(&self.resumed_symbols)
                 .copied()
                 .filter(|symbol| Some(*symbol) >= start),
         );
         let symbols = Vec::from_iter(names.iter().take(SYMBOL_PAGE_SIZE).map(|&symbol| {
             SymbolInfo {
                 symbol,
-                is_halted: self.markets[&symbol].is_halted,
+                is_halted: self
+                    .markets
+                    .get(&symbol)
+                    .is_some_and(|market| market.is_halted),
                 rules: self.venue.get_symbol_rules(symbol),
                 has_own_rules: self.venue.symbol_rules.contains_key(&symbol),
                 reference_price: self

@@ -494,21 +494,75 @@ fn known_issue_depth_shows_orders_that_await_removal() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: a misspelled mass cancel succeeds")]
-fn known_issue_mass_cancel_of_a_misspelled_symbol_succeeds_where_any_symbol_is_accepted() {
-    let mut venue = Venue::create_default();
-    venue.rest_sells(0, 1, TimeInForce::Gtc);
+fn is_mass_cancel_accepted(venue: &mut Venue, client: u32, symbol: &str) -> bool {
     let mass_cancel = Operation::MassCancel {
-        symbol: "AA".parse().ok(),
+        symbol: symbol.parse().ok(),
         side: None,
         start: None,
     };
-    let (result, _) = venue.trade(0, mass_cancel);
-    assert!(
-        !result.is_accepted(),
-        "known issue: a misspelled mass cancel succeeds"
+    venue.trade(client, mass_cancel).0.is_accepted()
+}
+
+#[test]
+fn mass_cancel_of_a_misspelled_symbol_is_rejected_where_any_symbol_is_accepted() {
+    let results = compare_versions(|venue| {
+        venue.rest_sells(0, 1, TimeInForce::Gtc);
+        let without_orders = is_mass_cancel_accepted(venue, 4, "AA");
+        let with_orders = is_mass_cancel_accepted(venue, 0, "AA");
+
+        let order = NewOrder {
+            symbol: "AA".parse().unwrap(),
+            ..create_order(7, Side::Buy, 1)
+        };
+        assert_eq!(venue.enter(4, order), Ok(0));
+        assert!(is_mass_cancel_accepted(venue, 4, "AA"));
+        assert_eq!(venue.books.book.get_symbol_count(), 1);
+        [
+            without_orders,
+            with_orders,
+            is_mass_cancel_accepted(venue, 0, "AA"),
+        ]
+    });
+    assert_eq!(results, [[true, true, true], [true, false, true]]);
+}
+
+#[test]
+fn mass_cancel_of_a_new_symbol_succeeds_only_if_no_order_of_the_session_resembles_it() {
+    let mut venue = Venue::create_default();
+    let order = NewOrder {
+        symbol: "ACME".parse().unwrap(),
+        ..create_order(5000, Side::Buy, 1)
+    };
+    assert_eq!(venue.enter(0, order), Ok(0));
+    for symbol in [
+        "ACM", "CME", "ACMEE", "XACME", "ACNE", "AMCE", "acem", "ACME ",
+    ] {
+        assert!(!is_mass_cancel_accepted(&mut venue, 0, symbol), "{symbol}");
+    }
+    for symbol in ["OTHER", "AC", "ACXY", "ACMEXY", "ECMA"] {
+        assert!(is_mass_cancel_accepted(&mut venue, 0, symbol), "{symbol}");
+    }
+    venue.rest_sells(
+        0,
+        kestrel_book::MASS_CANCEL_ORDERS_MAX as u64,
+        TimeInForce::Gtc,
     );
+    assert!(!is_mass_cancel_accepted(&mut venue, 0, "OTHER"));
+}
+
+#[test]
+fn mass_cancel_accepts_any_symbol_once_the_book_cannot_remember_them_all() {
+    let mut venue = Venue::create_default();
+    venue.rest_sells(0, 1, TimeInForce::Gtc);
+    for index in 0..kestrel_book::REMEMBERED_SYMBOLS_MAX {
+        if index + 1 == kestrel_book::REMEMBERED_SYMBOLS_MAX {
+            assert!(!is_mass_cancel_accepted(&mut venue, 0, "AA"));
+        }
+        let listing = Operation::ListSymbol(format!("S{index}").parse().unwrap());
+        let (result, _) = venue.execute(0, Authority::Quorum, &Request::Basic(listing));
+        assert!(result.is_accepted());
+    }
+    assert!(is_mass_cancel_accepted(&mut venue, 0, "AA"));
 }
 
 #[test]
