@@ -23,8 +23,7 @@ That needs a lying primary: a correct one pauses after the step (O6), and the pr
 A step of up to twice `clock_skew_max_us` (4 s) needs no check, so an ordinary view change has no extra round. The first request after a longer outage
 waits for two rounds of votes. The bound is a round trip on the slowest network on which rule F4 accepts a proposal at all.
 
-What remains: `f + 1` clocks that are wrong by a few seconds can move batch time by those 4 s in each view that one of them leads. The first
-timestamp of a new cluster is not checked, because there is no certified time to compare it with, and nothing to expire.
+Within those 4 s, and for a cluster's first timestamp, [the peers' heartbeats](bug-three-clocks-move-batch-time.md) confirm the time.
 
 ## Clocks that are wrong one after another
 

@@ -73,6 +73,12 @@ impl World {
         )
     }
 
+    /// Returns the timestamp of each batch of that history.
+    pub fn list_timestamps(&self) -> Vec<kestrel_protocol::ids::Timestamp> {
+        let batches = self.context.agreement.iter_binding_batches();
+        batches.map(|batch| batch.timestamp).collect()
+    }
+
     /// Requires the progress of [`Self::heal_and_check`], without repairing anything.
     pub fn check_progress(&mut self) -> CheckResult {
         let correct_clients = self.clients.iter().filter(|machine| !machine.is_exempt);

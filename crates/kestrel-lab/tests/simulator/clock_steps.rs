@@ -216,25 +216,78 @@ fn delayed_group_of_wrong_clocks_does_not_move_batch_time() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: three wrong clocks have moved batch time")]
-fn known_issue_three_clocks_that_are_seconds_ahead_move_batch_time() {
-    let mut world = start_with_day_order(0);
-    let nodes = list_nodes(&world, &[0, 1, 2]);
-    let ignored_sources = [3, 4].map(|distance| Endpoint::Node(get_backup(&world, distance)));
-    drop_packets(&mut world, move |packet| {
+/// Lets the next primary see the reports of `nodes`, and of only two other replicas.
+fn favor_reports(world: &mut World, nodes: &[usize]) {
+    let others = (0..world.get_node_count())
+        .rev()
+        .filter(|node| !nodes.contains(node));
+    let ignored_sources = Vec::from_iter(others.take(2).map(Endpoint::Node));
+    drop_packets(world, move |packet| {
         packet.payload.get_kind() == MessageKind::ViewChange
             && ignored_sources.contains(&packet.source)
     });
-    step_clocks(&mut world, &nodes, 7 * SECOND_US / 2, 100);
-    assert!(is_order_resting(&mut world));
+}
 
-    let limit_us = world.get_wall_time().0 + world.get_cluster().get_limits().clock_skew_max_us;
-    assert!(
+/// Returns whether every request has executed at a time that the skew permits.
+fn are_timestamps_within_skew(world: &mut World, start_time: Timestamp) -> bool {
+    let skew_max_us = world.get_cluster().get_limits().clock_skew_max_us;
+    let range_us = start_time.0 - skew_max_us..=world.get_wall_time().0 + skew_max_us;
+    (world.replay_history().iter()).all(|request| range_us.contains(&request.timestamp.0))
+}
+
+#[test]
+fn clocks_that_are_seconds_ahead_need_a_quorum_to_move_batch_time() {
+    for (count, offset_ms) in [(3, 3500), (3, 2600), (4, 3500)] {
+        for duration_ms in [100, 400] {
+            let mut world = start_with_day_order(0);
+            let start_time = world.get_wall_time();
+            let nodes = list_nodes(&world, &Vec::from_iter(0..count));
+            favor_reports(&mut world, &nodes);
+            step_clocks(&mut world, &nodes, offset_ms * 1000, duration_ms);
+            assert!(is_order_resting(&mut world));
+            assert!(
+                are_timestamps_within_skew(&mut world, start_time),
+                "{count} clocks, {offset_ms} ms ahead for {duration_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn three_wrong_clocks_do_not_choose_the_first_timestamp() {
+    for offset_us in [DAY_US, -DAY_US] {
+        let mut world = World::new(Configuration::new(7));
+        let nodes = [0, 1, 2];
+        favor_reports(&mut world, &nodes);
+        for node in nodes {
+            world.set_clock_offset(node, offset_us);
+        }
+        world.start_all_nodes().unwrap();
+        world.run_for(to_duration(1200)).unwrap();
+        for node in nodes {
+            world.set_clock_offset(node, 0);
+        }
         world
-            .replay_history()
-            .iter()
-            .all(|request| request.timestamp.0 <= limit_us),
-        "known issue: three wrong clocks have moved batch time"
+            .wait_until("the sessions are open", World::are_sessions_open)
+            .unwrap();
+        let now = world.get_wall_time();
+        for timestamp in world.list_timestamps() {
+            assert!(
+                timestamp == Timestamp(0) || timestamp.0.abs_diff(now.0) < 60 * SECOND_US as u64,
+                "offset {offset_us} us: {timestamp:?} at {now:?}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: five wrong clocks have expired a day order")]
+fn known_issue_quorum_of_wrong_clocks_expires_day_orders() {
+    let mut world = start_with_day_order(0);
+    let nodes = list_nodes(&world, &[0, 1, 2, 3, 4]);
+    step_clocks(&mut world, &nodes, DAY_US, 300);
+    assert!(
+        is_order_resting(&mut world),
+        "known issue: five wrong clocks have expired a day order"
     );
 }

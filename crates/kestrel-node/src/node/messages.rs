@@ -56,6 +56,7 @@ impl Node {
         let outbox = &mut self.outbox;
         match message {
             PeerMessage::Heartbeat(heartbeat) => {
+                (self.consensus).note_peer_clock(sender, heartbeat.wall_time, outbox.now.monotonic);
                 self.peers.note_heartbeat(sender, heartbeat, outbox.now)
             }
             PeerMessage::StartupQuery { nonce } => self.handle_startup_query(sender, nonce)?,

@@ -36,6 +36,7 @@ pub(super) use self::signing::BatchTemplate;
 pub use self::signing::{SigningResult, SigningTask};
 pub use self::startup::REJOIN_VIEW_DISTANCE;
 pub(super) use self::startup::Startup;
+use self::timestamps::PeerClocks;
 use super::outbox::{Outbox, Target};
 use super::{Capacity, Rejection};
 use crate::effect::{Suspicion, SyncedPosition};
@@ -148,6 +149,7 @@ pub(super) struct Consensus {
     finality_claims: FinalityClaims,
     /// The latest `start_base` of any view. Its fetch continues in the next views, which usually start from it too.
     latest_start_base: Option<HistoryPoint>,
+    peer_clocks: PeerClocks,
     notices: VecDeque<Notice>,
 }
 
@@ -186,6 +188,7 @@ impl Consensus {
             pending_proof: None,
             finality_claims: FinalityClaims::default(),
             latest_start_base: None,
+            peer_clocks: PeerClocks::default(),
             notices: VecDeque::new(),
         };
         (consensus, engine)

@@ -68,7 +68,7 @@ impl Consensus {
         }
         let rule = self.create_timestamp_rule(&self.get_tip(), outbox);
         rule.parent.0.saturating_sub(rule.certified.time.0) > UNCERTIFIED_TIME_MAX_US
-            || rule.needs_clock_check(rule.choose_timestamp())
+            || !self.is_time_confirmed(rule, rule.choose_timestamp(), false, outbox)
     }
 
     /// Returns the template of the next batch, for up to `bytes_max` of envelopes. No other batch closes until it has
@@ -86,7 +86,7 @@ impl Consensus {
         let parent = self.get_tip();
         let rule = self.create_timestamp_rule(&parent, outbox);
         let (timestamp, kind, bytes_max) = match rule.choose_timestamp() {
-            time if rule.needs_clock_check(time) => {
+            time if !self.is_time_confirmed(rule, time, false, outbox) => {
                 let is_second = rule.is_near_certificate(time);
                 (rule.parent, BatchKind::ClockCheck { time, is_second }, 0)
             }

@@ -16,9 +16,15 @@
 //! move time far. A timestamp therefore stays near the time of the voter's certificate, and a longer step needs two
 //! certified clock checks in a row. One would not do, because its votes can come from clocks that are wrong at
 //! different times. A replica that has refused a check votes for no other in the view.
+//!
+//! Within those steps, and for a cluster's first timestamp, the heartbeats stand in for the votes: no replica proposes
+//! or votes for a timestamp that fewer than a quorum of clocks accept.
+
+use std::time::Duration;
 
 use kestrel_protocol::batch::{BatchContent, BatchKind};
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
+use kestrel_protocol::ids::{ReplicaId, Timestamp};
 
 /// The lower bound of the step that needs no clock check. It exceeds the interval between an idle cluster's batches.
 const UNCHECKED_STEP_MIN_US: u64 = 2_000_000;
@@ -46,6 +52,23 @@ impl CheckedTime {
             },
             _ => Self::from_timestamp(batch.timestamp),
         }
+    }
+}
+
+/// Each peer's clock in its latest heartbeat, and the monotonic time at which that arrived.
+#[derive(Default)]
+pub(super) struct PeerClocks([Option<(Timestamp, Duration)>; REPLICA_COUNT_MAX]);
+
+impl PeerClocks {
+    pub fn note_reading(&mut self, peer: ReplicaId, clock: Timestamp, now: Duration) {
+        self.0[peer.to_index()] = Some((clock, now));
+    }
+
+    /// Iterates over the clocks at `now`. A delayed heartbeat only lowers an estimate.
+    pub fn iter_estimates(&self, now: Duration) -> impl Iterator<Item = Timestamp> {
+        self.0.iter().flatten().map(move |&(clock, read_at)| {
+            Timestamp((clock.0).saturating_add(now.saturating_sub(read_at).as_micros() as u64))
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::signing::UnsignedStatement;
 use super::timestamps::TimestampRule;
@@ -10,6 +11,7 @@ use crate::batch_tree::PathError;
 use crate::effect::Suspicion;
 use crate::node::outbox::{Outbox, Target};
 use kestrel_protocol::batch::{Batch, BatchKind, HistoryPoint};
+use kestrel_protocol::ids::{ReplicaId, Timestamp};
 use kestrel_protocol::message::client::ReplyHeader;
 use kestrel_protocol::message::consensus::{Stored, Vote};
 use kestrel_protocol::message::peer::{INVALID_MAC_CLIENT_COUNT_MAX, PeerMessage};
@@ -18,7 +20,7 @@ use kestrel_protocol::record::Record;
 #[derive(PartialEq, Eq)]
 enum Verdict {
     Valid,
-    /// The timestamp is too far from this replica's clock or certificate, or a client's registration may still be
+    /// The timestamp is too far from the clocks or this replica's certificate, or a client's registration may still be
     /// executing. The batch is checked again, and can be adopted with a certificate.
     Undecided,
     Invalid,
@@ -122,14 +124,31 @@ impl Consensus {
         }
     }
 
+    pub fn note_peer_clock(&mut self, peer: ReplicaId, clock: Timestamp, now: Duration) {
+        self.peer_clocks.note_reading(peer, clock, now);
+    }
+
+    /// Rule F4: returns whether a batch may have `timestamp` by a quorum of clocks, this replica's included.
+    pub(super) fn is_time_confirmed(
+        &self,
+        rule: TimestampRule,
+        timestamp: Timestamp,
+        is_empty: bool,
+        outbox: &Outbox,
+    ) -> bool {
+        let accepts =
+            |&clock: &Timestamp| TimestampRule { clock, ..rule }.is_acceptable(timestamp, is_empty);
+        let peer_clocks = self.peer_clocks.iter_estimates(outbox.now.monotonic);
+        !rule.needs_clock_check(timestamp)
+            && accepts(&rule.clock)
+            && 1 + peer_clocks.filter(accepts).count() >= self.identity.cluster.get_quorum_size()
+    }
+
     fn check_proposal(&mut self, batch: &Batch, outbox: &mut Outbox) -> Verdict {
         let rule = self.create_timestamp_rule(&batch.parent, outbox);
         let is_empty = batch.envelopes.is_empty();
         let is_time_valid = match batch.kind {
-            BatchKind::PROPOSED => {
-                !rule.needs_clock_check(batch.timestamp)
-                    && rule.is_acceptable(batch.timestamp, is_empty)
-            }
+            BatchKind::PROPOSED => self.is_time_confirmed(rule, batch.timestamp, is_empty, outbox),
             BatchKind::ClockCheck { time, is_second }
                 if is_empty && batch.timestamp == rule.parent =>
             {
