@@ -5,6 +5,7 @@ import copy
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
+from contextvars import Context
 from decimal import Decimal
 from pathlib import Path
 from types import CodeType, FrameType
@@ -14,13 +15,11 @@ import kestrel
 import pytest
 from cluster import TIMEOUT_SECONDS, Cluster
 from kestrel import Client, NewOrder, Session, aio
-from known_issues import KnownIssueError
 
 ORDER_COUNT = 3000
 SESSION_WINDOW = 4096
 SIGNAL_INTERVAL_SECONDS = 0.0003
 PACKAGE_DIRECTORY = str(Path(kestrel.__file__).parent)
-ASYNCIO_DIRECTORY = str(Path(asyncio.__file__).parent)
 
 # The default method of pytest-timeout needs SIGALRM.
 pytestmark = pytest.mark.timeout(method="thread")
@@ -37,8 +36,7 @@ def interrupt_calls(caller: CodeType | None = None) -> Iterator[None]:
 
     def handle_signal(_: int, frame: FrameType | None) -> None:
         nonlocal interruption_count
-        # An exception inside asyncio can leave any task unscheduled, which is why asyncio.run cancels on Ctrl-C.
-        while frame is not None and not frame.f_code.co_filename.startswith(ASYNCIO_DIRECTORY):
+        while frame is not None:
             if frame.f_code is caller or frame.f_code.co_filename.startswith(PACKAGE_DIRECTORY):
                 interruption_count += 1
                 raise Interruption
@@ -228,16 +226,20 @@ def test_busy_depth_feed_lets_other_tasks_run(cluster: Cluster, session_id: int,
     asyncio.run(run_test())
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True)
-def test_known_issue_exception_inside_call_soon_leaves_the_task_unscheduled(cluster: Cluster, session_id: int) -> None:
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_task_resumes_once_after_an_exception_inside_call_soon(
+    cluster: Cluster, session_id: int, is_scheduled: bool
+) -> None:
     async def run_test() -> None:
         loop = asyncio.get_running_loop()
         async with await aio.connect(cluster.directory, 2, request_timeout=TIMEOUT_SECONDS) as client:
             session = await client.open_session(session_id)
             interrupted = asyncio.Event()
 
-            def interrupt_once(*_: object, **__: object) -> None:
+            def interrupt_once(callback: Callable[..., object], *arguments: object, context: Context) -> None:
                 patch.stop()
+                if is_scheduled:
+                    loop.call_soon(callback, *arguments, context=context)
                 interrupted.set()
                 raise Interruption
 
@@ -247,10 +249,12 @@ def test_known_issue_exception_inside_call_soon_leaves_the_task_unscheduled(clus
                 await asyncio.sleep(0)
                 patch.start()
             await interrupted.wait()
-            await asyncio.wait([task], timeout=1)
-            if not task.done():
-                raise KnownIssueError("the task was never scheduled again")
+            await asyncio.wait([task], timeout=TIMEOUT_SECONDS)
+            assert task.result() == await session.get_market_status()
 
-    # `asyncio.run` would wait for that task for ever.
+    errors: list[object] = []
+    # `asyncio.run` would wait for an unscheduled task for ever.
     with closing(asyncio.new_event_loop()) as loop:
+        loop.set_exception_handler(lambda _, context: errors.append(type(context.get("exception"))))
         loop.run_until_complete(run_test())
+    assert errors == [Interruption]
