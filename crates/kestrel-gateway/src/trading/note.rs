@@ -108,7 +108,10 @@ impl SessionNote {
         }
     }
 
-    fn to_tag(self) -> ClientTag {
+    fn to_tag(mut self) -> ClientTag {
+        // `history_id` has the history once.
+        self.cursor = self.cursor.with_history(None);
+        self.first_cursor = self.first_cursor.map(|cursor| cursor.with_history(None));
         ClientTag::new(&codec::encode(&self)).expect("the note is shorter than a tag's limit")
     }
 }

@@ -80,6 +80,11 @@ impl Cursor {
         }
     }
 
+    /// Returns the history, if a recovery has begun it.
+    pub(super) fn get_later_history(self) -> Option<HistoryId> {
+        self.history.0.filter(|id| *id != HistoryId::INITIAL)
+    }
+
     /// Fails unless the history with `starts` holds all that precedes this cursor in its own.
     pub(super) fn check_history(self, starts: &[HistoryStart]) -> Result<(), StreamError> {
         let Some(id) = self.history.0 else {

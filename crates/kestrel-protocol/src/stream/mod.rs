@@ -3,6 +3,7 @@
 //! A [`Page`] is a statement about final state: "these are all the topic's events between two cursors". It stays true
 //! whenever it arrives, so lost, repeated and reordered messages cost only time.
 
+mod cursor_encoding;
 mod history_tag;
 mod page;
 mod selection;
@@ -21,24 +22,21 @@ use crate::codec;
 use crate::ids::{ClientId, Sequence};
 use crate::state_machine::Audience;
 
-/// A replica sends no further events while this many bytes of pages are unacknowledged. It allows 250 MB/s at a round
-/// trip of 2 ms.
+/// The largest window of a subscription. It allows 250 MB/s at a round trip of 2 ms.
 pub const WINDOW_BYTES: usize = 512 << 10;
-/// A replica ends a page after the segment that reaches this size, so that replies do not wait behind a long frame.
+/// A replica ends a page after the segment that reaches this size, so that replies do not wait behind a long frame. A page
+/// of stored events also ends at the size of the window.
 pub const PAGE_BYTES: usize = 32 << 10;
 /// Least time between two pages of a public topic, unless one is full. Private events are sent with each final batch.
 pub const PUBLIC_PAGE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A point between two events. All topics share one order of cursors.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Cursor {
     pub sequence: Sequence,
     /// Number of the batch's events, of any audience, that precede the cursor.
     pub index: u32,
-    /// Only the text form keeps it, so store a cursor as text.
-    #[serde(skip)]
+    /// The text form and the serde form keep it. Both store an unknown history as the initial one.
     pub history: HistoryTag,
 }
 
@@ -73,7 +71,7 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let history = self.history.0.filter(|id| *id != HistoryId::INITIAL);
+        let history = self.get_later_history();
         let suffix = history.map(|id| format!(":{}", id.0)).unwrap_or_default();
         formatter.pad(&format!("{}:{}{suffix}", self.sequence, self.index))
     }

@@ -37,13 +37,26 @@ fn subscriber_that_reads_a_lost_batch_again_learns_of_the_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cursor of a lost history is accepted")]
-fn known_issue_deserialized_cursor_is_not_checked_for_a_lost_history() {
-    let cursor: Cursor = "6:2".parse().unwrap();
-    assert!(is_loss_reported(cursor));
-    let deserialized = codec::decode(&codec::encode(&cursor)).unwrap();
-    assert!(
-        is_loss_reported(deserialized),
-        "known issue: a cursor of a lost history is accepted"
-    );
+fn deserialized_cursor_is_checked_for_a_lost_history() {
+    let recovered_text = format!("6:2:{}", u32::MAX);
+    for (text, is_lost) in [("6:0", false), ("6:2", true), (&recovered_text, false)] {
+        let cursor: Cursor = text.parse().unwrap();
+        let (binary, next_value): (Cursor, u8) =
+            codec::decode(&codec::encode(&(cursor, 7u8))).unwrap();
+        assert_eq!(next_value, 7);
+        let json = serde_json::from_str(&serde_json::to_string(&cursor).unwrap()).unwrap();
+        for deserialized in [binary, json] {
+            assert_eq!(is_loss_reported(deserialized), is_lost, "{text}");
+            assert_eq!(deserialized.to_string(), text);
+        }
+    }
+}
+
+#[test]
+fn cursor_that_an_earlier_release_has_serialized_is_of_the_initial_history() {
+    let json = serde_json::from_str(r#"{"sequence":6,"index":2}"#).unwrap();
+    for cursor in [codec::decode::<Cursor>(&[6, 2]).unwrap(), json] {
+        assert!(is_loss_reported(cursor));
+        assert_eq!(codec::encode(&cursor), [6, 2]);
+    }
 }
