@@ -40,8 +40,20 @@ impl Book {
         ))
     }
 
-    /// Returns false if the counts of the session or of its firm show that no order of `owner` matches.
+    /// Returns false if a mass cancel need not examine the orders of `owner`, neither for a match nor for a misspelling.
     pub(crate) fn may_match(
+        &self,
+        owner: Owner,
+        firm: FirmIndex,
+        symbol: Option<Symbol>,
+        side: Option<Side>,
+    ) -> bool {
+        self.may_hold_match(owner, firm, symbol, side)
+            || symbol.is_some_and(|symbol| self.is_new_symbol(symbol))
+    }
+
+    /// Returns false if the counts of the session or of its firm show that no order of `owner` matches.
+    fn may_hold_match(
         &self,
         owner: Owner,
         firm: FirmIndex,
@@ -102,7 +114,8 @@ impl Book {
         }
         let mut slot = self.find_list_start(call.get_owner(), start)?;
         let firm = to_firm_index(call.context.firm);
-        if !self.store.has_initial_rules() && !self.may_match(call.get_owner(), firm, symbol, side)
+        if !self.store.has_initial_rules()
+            && !self.may_hold_match(call.get_owner(), firm, symbol, side)
         {
             return Ok((0, None));
         }

@@ -59,7 +59,8 @@ impl ReferenceBook {
             Some(Operation::MassCancel { symbol, side, .. }) => {
                 let session = self.find_session(context.client, context.session);
                 session.is_some_and(|session| session.orders.len() > ORDINARY_ORDER_COUNT)
-                    && self.may_match(context, symbol, side)
+                    && (self.may_match(context, symbol, side)
+                        || symbol.is_some_and(|symbol| self.is_new_symbol(symbol)))
             }
             Some(Operation::ListOrders { .. } | Operation::GetDepth { .. }) => true,
             _ => is_listing,
