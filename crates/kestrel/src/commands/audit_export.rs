@@ -1,13 +1,15 @@
 //! `kestrel audit export`: the final history of one replica, as CSV or as a signed log.
 
+use std::fs::{File, TryLockError};
 use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
+use anyhow::{anyhow, bail};
 use kestrel_audit::{
     AuditError, ExportOptions, ExportReport, ExportTargets, Notice, ReplicaRecord,
 };
 use kestrel_protocol::ids::Sequence;
-use kestrel_protocol::status::ReplicaState;
 
 use super::audit_resources::{ResourceArguments, measure_directory, update_progress};
 use super::audit_rows::{
@@ -16,6 +18,10 @@ use super::audit_rows::{
 use crate::arguments::{DataArguments, LocalReplica};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
 use crate::output::{OutputClosed, Progress, format_count};
+
+/// How long a running replica may give no status while no quorum gives one.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("csv").args(CSV_ARGUMENT_IDS).multiple(true))]
@@ -58,6 +64,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         can_overwrite: arguments.can_overwrite,
         awaited_sequence: has_history
             .then(|| query_executed_sequence(&replica))
+            .transpose()?
             .flatten(),
         now: None,
         thread_count: arguments.resources.thread_count,
@@ -104,27 +111,38 @@ pub fn convert_export_error(error: AuditError, target_count: usize) -> anyhow::E
 }
 
 /// Returns the last batch that can have completed and that a running replica will store.
-fn query_executed_sequence(replica: &LocalReplica) -> Option<Sequence> {
-    if !replica.directory.get_pid_path(replica.id).exists() {
-        return None;
+fn query_executed_sequence(replica: &LocalReplica) -> anyhow::Result<Option<Sequence>> {
+    let data_directory = replica.directory.get_data_directory(replica.id);
+    // A replica locks its directory before it answers, and a killed one leaves its pid file.
+    let is_running = || {
+        File::open(&data_directory).is_ok_and(|directory| {
+            matches!(directory.try_lock_shared(), Err(TryLockError::WouldBlock))
+        })
+    };
+    let deadline = Instant::now() + QUERY_TIMEOUT;
+    while is_running() {
+        let status = ClusterStatus::query_replicas(&replica.config, STATUS_TIMEOUT);
+        let own_status = status.replicas[replica.id.to_index()].as_ref();
+        if status.has_quorum() {
+            // No group of liars can raise the sequence that `f + 1` replicas have executed.
+            let answers = status.replicas.iter().flatten();
+            let mut sequences = Vec::from_iter(answers.map(|answer| answer.executed_sequence));
+            sequences.sort_unstable();
+            let fault_limit = replica.config.cluster.get_fault_limit();
+            let cluster_sequence = sequences.into_iter().nth_back(fault_limit);
+            return Ok(cluster_sequence.max(own_status.ok().map(|own| own.executed_sequence)));
+        }
+        match own_status {
+            Ok(own_status) => return Ok(Some(own_status.final_sequence)),
+            Err(error) if Instant::now() >= deadline => bail!(
+                "replica {} is running, but neither it nor a quorum has answered for {QUERY_TIMEOUT:?} ({error}), so \
+                 its disk may lack completed requests; export again, or stop it to export what it holds",
+                replica.id
+            ),
+            Err(_) => thread::sleep(QUERY_INTERVAL),
+        }
     }
-    let status = ClusterStatus::query_replicas(&replica.config, STATUS_TIMEOUT);
-    let own_status = status.replicas[replica.id.to_index()].as_ref().ok()?;
-    // An impaired replica stores nothing until a prune, which needs this export, has freed its disk.
-    if own_status.state == ReplicaState::Impaired {
-        return None;
-    }
-    if !status.has_quorum() {
-        return Some(own_status.final_sequence);
-    }
-
-    // No group of liars can raise the sequence that `f + 1` replicas have executed.
-    let answers = status.replicas.iter().flatten();
-    let mut sequences = Vec::from_iter(answers.map(|answer| answer.executed_sequence));
-    sequences.sort_unstable();
-    let fault_limit = replica.config.cluster.get_fault_limit();
-    let cluster_sequence = sequences.into_iter().nth_back(fault_limit);
-    cluster_sequence.max(Some(own_status.executed_sequence))
+    Ok(None)
 }
 
 fn print_report(targets: &ExportTargets, report: &ExportReport) {

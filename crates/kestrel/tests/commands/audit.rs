@@ -16,7 +16,7 @@ use kestrel_protocol::signed::{Signable, Signed};
 
 use serde::{Deserialize, Serialize};
 
-use crate::fixture::{Fixture, assert_contains, join_output, wait_until};
+use crate::fixture::{Fixture, assert_contains, join_output, send_signal, wait_until};
 
 /// The magic bytes, the version and the cluster id.
 const HEADER_BYTES: usize = 14 + 2 + 32;
@@ -439,6 +439,24 @@ fn verify_checks_csv_files_receipts_and_evidence() {
             "not two conflicting orders",
         );
     }
+}
+
+#[test]
+fn export_waits_for_a_running_replica_that_does_not_answer() {
+    let fixture = Fixture::create_cluster(4).start();
+    let process_id = fixture.read_process_id(3);
+    send_signal(process_id, libc::SIGSTOP);
+    fixture.run("order sell LATE 1 --price 1");
+    fixture.run("order buy LATE 1 --price 1 --client 1");
+
+    std::thread::scope(|scope| {
+        let export = scope.spawn(|| fixture.run("audit export --replica 3 --trades trades.csv"));
+        // An export that does not wait has ended by then.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        send_signal(process_id, libc::SIGCONT);
+        export.join().unwrap();
+    });
+    assert_eq!(fixture.read_columns("trades.csv", "symbol"), ["LATE"]);
 }
 
 #[test]
