@@ -19,13 +19,14 @@ lost proof can stall the cluster; refusing it needs a range of views for each re
 
 ## A rollback that nobody sees
 
-Test: `known_issue_damage_to_the_last_synced_frame_passes_for_a_torn_write`.
+Test: `known_issue_disk_that_has_lost_its_last_synced_write_is_not_fenced`.
 
 A copy of a disk from time T equals the disk of a replica that crashed at T. If no answering peer holds a later message, the
 replica has the same inputs in both cases. Fencing both would fence every replica after a power loss of the cluster, which then
 never restarts. Only a counter outside the disk could tell them apart.
 
-Likewise, a synced last frame that loses a sector equals a frame whose write was torn in that sector. A second sync before
+[Parity](bug-last-synced-frame-is-dropped.md) restores one stripe of the last frame. A synced frame that loses more equals one whose
+write was torn in those sectors. A second sync before
 each reply would add a sync to every request, and damage to both frames would have the same effect.
 
 ## A proof whose signers have left
@@ -44,9 +45,6 @@ Preferring the history with the later timestamp was tried, and [lost completed r
 without the batches in between, a step back of the clocks looks the same. A recovery batch [tells them apart](bug-second-salvage-restores-old-history.md), so this remains for the forks of earlier releases.
 
 ## Not attempted
-
-Test: `known_issue_archive_blocks_that_do_not_decompress_are_not_merged`. Replicas compress different ranges with different
-proofs, so the compressed bytes have no majority in general. A fix needs parity data in each block.
 
 Test: `known_issue_damaged_base_is_not_fetched_again`. A peer has the same base only if it has pruned to the same checkpoint.
 The signed log stays exportable, and the next prune replaces the base.

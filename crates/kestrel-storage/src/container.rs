@@ -5,14 +5,15 @@
 
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Digest;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::directory::{DataDirectory, File};
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
 
-/// The version of every written container. All have one layout. Version 2 adds clock checks, and 3 recovery batches.
+/// The version of every written container. All have one layout. Version 2 adds clock checks, and 3 recovery batches
+/// and parity.
 pub const FORMAT_VERSION: u16 = 3;
 const INITIAL_FORMAT_VERSION: u16 = 1;
 /// Upper bound of a container of a segment header, an archive block header, or a manifest without its digests.
@@ -42,6 +43,13 @@ pub(crate) enum ContainerError {
 /// A value that is stored in a container.
 pub(crate) trait Stored: Serialize + DeserializeOwned {
     const MAGIC: &'static [u8; 8];
+}
+
+/// Decodes a last field of a header, which is false in the versions that end before it.
+pub(crate) fn decode_added_flag<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> std::result::Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(false))
 }
 
 pub(crate) fn truncate_hash(hash: blake3::Hash) -> Checksum {

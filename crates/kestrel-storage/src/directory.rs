@@ -20,7 +20,7 @@ pub(crate) const RETIRED_EXTENSION: &str = "free";
 pub(crate) const DAMAGED_INFIX: &str = ".damaged-";
 
 /// The smallest unit in which a disk fails.
-const SECTOR_BYTES: usize = 512;
+pub(crate) const SECTOR_BYTES: usize = 512;
 
 /// A [`Disk`], with the identity that the headers of its files carry.
 #[derive(Clone)]

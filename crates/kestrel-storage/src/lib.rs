@@ -26,6 +26,7 @@ mod ledger;
 mod log;
 mod open;
 mod options;
+mod parity;
 mod peer_queue;
 mod prune;
 mod reader;

@@ -162,8 +162,7 @@ impl<'a> Recovery<'a> {
     /// Returns the log, with any fence recorded in it. A damaged log is moved aside and replaced by a fenced one.
     pub fn recover_log(&mut self) -> Result<RecoveredLog> {
         let store = self.store;
-        let verdict = store.sync_segments().and_then(|()| store.verify_log());
-        let summary = match verdict {
+        let summary = match store.recover_segments() {
             Ok(summary) => summary,
             Err(error) if error.is_damage() => {
                 let is_missing = store
@@ -188,7 +187,9 @@ impl<'a> Recovery<'a> {
     /// Sets the fence, moves the segments aside and returns a new log.
     pub fn replace_log(&mut self, reason: impl ToString) -> Result<RecoveredLog> {
         self.set_fence(reason)?;
-        for number in self.store.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)? {
+        // After a crash, the later segments alone would pass for a log whose earlier batches are archived.
+        let numbers = self.store.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?;
+        for number in numbers.into_iter().rev() {
             self.store.move_aside(&format_segment_path(number))?;
         }
         // A retired segment may have unreadable sectors too, and holds batches that a salvage can use.

@@ -85,12 +85,14 @@ fn background_snapshots_stay_aligned_with_their_sequence() {
 fn restart_with_flipped_log_bit(world: &mut World, node: usize) -> CheckResult {
     world.crash_node(node, Crash::Kill)?;
     let files = world.get_disk(node).read_files();
-    let (path, _) = files
+    let (path, contents) = files
         .iter()
         .find(|(path, _)| path.ends_with(".wal"))
         .expect("the log has a segment");
-    // The payload of one of the first frames, which later frames prove to have been synced.
-    world.flip_bit(node, path, 8 * (3 * 512 + 40));
+    // One of the first frames, which later frames prove to have been synced.
+    let mut block_offsets = (3 * 512..contents.len()).step_by(512);
+    let offset = block_offsets.find(|offset| contents[*offset..].starts_with(b"KSTLFRAM"));
+    world.flip_bit(node, path, 8 * (offset.expect("the log has frames") + 40));
     world.start_node(node)
 }
 

@@ -1,4 +1,4 @@
-//! Archive files. A file is a series of blocks, each a header and one zstd-compressed [`FinalRun`].
+//! Archive files. A file is a series of blocks, each a header, one zstd-compressed [`FinalRun`] and a parity stripe.
 
 use std::io::{self, Read};
 
@@ -7,9 +7,10 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::Sequence;
 use serde::{Deserialize, Serialize};
 
-use crate::container::{Checksum, HEADER_BYTES_MAX, Stored, compute_checksum};
+use crate::container::{Checksum, HEADER_BYTES_MAX, Stored, compute_checksum, decode_added_flag};
 use crate::disk::OpenMode;
 use crate::error::Result;
+use crate::parity::Stripes;
 use crate::store::{ARCHIVE_DIRECTORY, File, Store, format_path};
 
 /// Extension of a file that is still being written. Its name holds only the first sequence.
@@ -37,6 +38,14 @@ impl SequenceRange {
                 .map_or(last, |batch| batch.get_sequence()),
             last,
         }
+    }
+
+    pub(crate) fn from_sealed_name(name: &str) -> Option<Self> {
+        let (first, last) = name.strip_suffix(SEALED_SUFFIX)?.split_once('-')?;
+        Some(Self {
+            first: Sequence(first.parse().ok()?),
+            last: Sequence(last.parse().ok()?),
+        })
     }
 
     pub fn contains(&self, sequence: Sequence) -> bool {
@@ -102,6 +111,28 @@ pub(crate) struct BlockHeader {
     pub checksum: Checksum,
     /// Blocks begin at multiples of this size, so that no write touches a disk block that holds synced data.
     pub alignment: u32,
+    #[serde(deserialize_with = "decode_added_flag")]
+    pub has_parity: bool,
+}
+
+impl BlockHeader {
+    /// `header_bytes` is the length of this header's container, here and below. `alignment` must not be 0.
+    pub fn compute_stripes(&self, header_bytes: usize) -> Stripes {
+        Stripes::from_length(
+            header_bytes + self.compressed_bytes as usize,
+            self.alignment as usize,
+        )
+    }
+
+    /// Returns the length of the block with its padding and its parity.
+    pub fn compute_block_bytes(&self, header_bytes: usize) -> usize {
+        if self.has_parity {
+            self.compute_stripes(header_bytes).get_total_bytes()
+        } else {
+            (header_bytes + self.compressed_bytes as usize)
+                .next_multiple_of(self.alignment as usize)
+        }
+    }
 }
 
 impl Stored for BlockHeader {
@@ -136,10 +167,12 @@ impl BlockEncoder {
             compressed_bytes: compressed.len() as u32,
             checksum: compute_checksum(&compressed),
             alignment: store.options.block_bytes as u32,
+            has_parity: true,
         };
         let mut block = store.encode_container(&header);
+        let stripes = header.compute_stripes(block.len());
         block.extend_from_slice(&compressed);
-        block.resize(block.len().next_multiple_of(header.alignment as usize), 0);
+        stripes.append_parity(&mut block);
         block
     }
 }
@@ -183,8 +216,8 @@ impl ArchiveFile {
                 self.next_offset
             )));
         }
-        self.next_offset = (payload_offset + u64::from(header.compressed_bytes))
-            .next_multiple_of(header.alignment.into());
+        let header_bytes = (payload_offset - self.next_offset) as usize;
+        self.next_offset += header.compute_block_bytes(header_bytes) as u64;
         self.blocks.push(Block {
             header,
             payload_offset,
@@ -248,17 +281,10 @@ impl ArchiveFile {
 impl Store {
     /// Returns the sorted ranges of the sealed files. They can overlap where a gap was filled.
     pub(crate) fn list_sealed_ranges(&self) -> Result<Vec<SequenceRange>> {
-        let parse_range = |name: &String| {
-            let (first, last) = name.strip_suffix(SEALED_SUFFIX)?.split_once('-')?;
-            Some(SequenceRange {
-                first: Sequence(first.parse().ok()?),
-                last: Sequence(last.parse().ok()?),
-            })
-        };
         let mut ranges: Vec<_> = self
             .list_names(ARCHIVE_DIRECTORY)?
             .iter()
-            .filter_map(parse_range)
+            .filter_map(|name| SequenceRange::from_sealed_name(name))
             .collect();
         ranges.sort_unstable();
         Ok(ranges)

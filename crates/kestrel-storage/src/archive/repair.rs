@@ -13,6 +13,7 @@ use crate::container::compute_checksum;
 use crate::disk::OpenMode;
 use crate::error::Result;
 use crate::log::format::{SEGMENT_EXTENSION, SegmentHeader, format_segment_path};
+use crate::parity::Stripes;
 use crate::store::{ARCHIVE_DIRECTORY, LOG_DIRECTORY, Store, format_path};
 
 /// Every block begins at a multiple of this size.
@@ -126,15 +127,42 @@ impl Store {
         blocks
     }
 
+    fn parse_block_header(&self, input: &[u8]) -> Option<(BlockHeader, usize)> {
+        let parsed = self.parse_container::<BlockHeader>(input).ok();
+        parsed.filter(|(header, _)| header.alignment > 0)
+    }
+
+    /// Returns the runs of the blocks in `contents` that their parity restores. `contents` begins at a block boundary.
+    pub(crate) fn restore_runs(&self, contents: &[u8]) -> Vec<FinalRun> {
+        let parse_header = |input: &[u8]| {
+            let (header, header_bytes) = self.parse_block_header(input)?;
+            (header.has_parity).then(|| header.compute_stripes(header_bytes))
+        };
+        let sector_bytes = self.options.block_bytes as usize;
+        let (mut runs, mut offset, mut is_boundary) = (Vec::new(), 0, true);
+        while let Some(input) = contents.get(offset..).filter(|input| !input.is_empty()) {
+            let stripes = if is_boundary {
+                Stripes::find_in_input(input, sector_bytes, parse_header)
+            } else {
+                parse_header(input)
+            };
+            runs.extend(stripes.and_then(|stripes| {
+                let restored =
+                    stripes.restore_data(input, |bytes| self.parse_block(bytes, 0).is_some())?;
+                let block = self.parse_block(&restored, 0)?;
+                decode_run(&restored[block.payload], block.range).ok()
+            }));
+            is_boundary = stripes.is_some();
+            offset += stripes.map_or(BLOCK_ALIGNMENT_MIN, Stripes::get_total_bytes);
+        }
+        runs
+    }
+
     fn parse_block(&self, contents: &[u8], offset: usize) -> Option<IntactBlock> {
-        let (header, header_bytes) = self
-            .parse_container::<BlockHeader>(&contents[offset..])
-            .ok()?;
+        let (header, header_bytes) = self.parse_block_header(&contents[offset..])?;
         let payload_start = offset + header_bytes;
         let payload = payload_start..payload_start + header.compressed_bytes as usize;
-        let end = payload
-            .end
-            .checked_next_multiple_of(header.alignment as usize)?;
+        let end = offset + header.compute_block_bytes(header_bytes);
 
         let is_intact = header.range.first <= header.range.last
             && compute_checksum(contents.get(payload.clone())?) == header.checksum;

@@ -2,14 +2,15 @@
 //!
 //! A segment is a [`SegmentHeader`] followed by frames. Each begins at a block boundary, so no write touches a block
 //! that holds synced data. Frame checksums are keyed with the segment's secret. Neither the remains of a recycled
-//! segment nor client bytes inside a payload can therefore pass as a frame.
+//! segment nor client bytes inside a payload can therefore pass as a frame. A parity stripe follows each frame.
 
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 
 use serde::{Deserialize, Serialize};
 
-use crate::container::{Checksum, HEADER_BYTES_MAX, Stored, truncate_hash};
-use crate::directory::{LOG_DIRECTORY, format_path};
+use crate::container::{Checksum, HEADER_BYTES_MAX, Stored, decode_added_flag, truncate_hash};
+use crate::directory::{LOG_DIRECTORY, SECTOR_BYTES, format_path};
+use crate::parity::Stripes;
 
 pub(crate) const SEGMENT_EXTENSION: &str = "wal";
 const FRAME_MAGIC: &[u8; 8] = b"KSTLFRAM";
@@ -26,6 +27,8 @@ pub(crate) struct SegmentHeader {
     pub number: u64,
     pub block_bytes: u64,
     pub checksum_key: [u8; 32],
+    #[serde(deserialize_with = "decode_added_flag")]
+    pub has_parity: bool,
 }
 
 impl Stored for SegmentHeader {
@@ -68,9 +71,14 @@ impl SegmentHeader {
         HEADER_BYTES_MAX.next_multiple_of(self.block_bytes)
     }
 
-    /// Returns the bytes that a frame occupies with its padding.
+    /// Returns the bytes that a frame occupies with its parity and its padding.
     pub fn compute_frame_bytes(&self, payload_bytes: usize) -> u64 {
-        ((FRAME_HEADER_BYTES + payload_bytes) as u64).next_multiple_of(self.block_bytes)
+        let frame_bytes = if self.has_parity {
+            compute_stripes(payload_bytes).get_total_bytes()
+        } else {
+            FRAME_HEADER_BYTES + payload_bytes
+        };
+        (frame_bytes as u64).next_multiple_of(self.block_bytes)
     }
 
     fn compute_checksum(&self, data: &[u8], position: u64) -> Checksum {
@@ -106,6 +114,9 @@ impl SegmentHeader {
         let checksum = self.compute_checksum(&header_bytes[..88], position);
         header_bytes[88..].copy_from_slice(&checksum);
         let offset = header.previous.offset + frame.len() as u64;
+        if self.has_parity {
+            compute_stripes(payload_bytes).append_parity(frame);
+        }
         frame.resize(self.compute_frame_bytes(payload_bytes) as usize, 0);
         ChainEnd {
             offset,
@@ -116,9 +127,12 @@ impl SegmentHeader {
 
     /// Returns the frame at `position` of the segment's `contents` if its header is intact. The payload is unverified.
     pub fn parse_frame<'a>(&self, contents: &'a [u8], position: u64) -> Option<Frame<'a>> {
-        let (bytes, remainder) = contents
-            .get(position as usize..)?
-            .split_first_chunk::<FRAME_HEADER_BYTES>()?;
+        self.parse_first_frame(contents.get(position as usize..)?, position)
+    }
+
+    /// Like [`Self::parse_frame`], for `input` that begins at `position`.
+    fn parse_first_frame<'a>(&self, input: &'a [u8], position: u64) -> Option<Frame<'a>> {
+        let (bytes, remainder) = input.split_first_chunk::<FRAME_HEADER_BYTES>()?;
         let get_checksum = |offset: usize| {
             *bytes[offset..]
                 .first_chunk()
@@ -170,11 +184,41 @@ impl SegmentHeader {
         position: u64,
         previous: Option<ChainEnd>,
     ) -> Option<Frame<'a>> {
-        self.parse_frame(contents, position).filter(|frame| {
-            previous.is_none_or(|previous| previous == frame.header.previous)
-                && self.compute_checksum(frame.payload, position) == frame.payload_checksum
-        })
+        self.parse_frame(contents, position)
+            .filter(|frame| self.is_intact(frame, position, previous))
     }
+
+    fn is_intact(&self, frame: &Frame<'_>, position: u64, previous: Option<ChainEnd>) -> bool {
+        previous.is_none_or(|previous| previous == frame.header.previous)
+            && self.compute_checksum(frame.payload, position) == frame.payload_checksum
+    }
+
+    /// Returns the padded bytes of the frame that follows `previous` at `position`, if its parity restores it. `input`
+    /// begins at `position`.
+    pub fn restore_frame(
+        &self,
+        input: &[u8],
+        position: u64,
+        previous: ChainEnd,
+    ) -> Option<Vec<u8>> {
+        let parse_header = |bytes: &[u8]| {
+            let frame = self.parse_first_frame(bytes, position)?;
+            let frame_bytes = frame.end.offset - frame.header.previous.offset;
+            (self.has_parity && frame_bytes <= input.len() as u64)
+                .then(|| compute_stripes(frame_bytes as usize - FRAME_HEADER_BYTES))
+        };
+        let stripes = Stripes::find_in_input(input, SECTOR_BYTES, parse_header)?;
+        let mut frame = stripes.restore_data(input, |bytes| {
+            self.parse_first_frame(bytes, position)
+                .is_some_and(|frame| self.is_intact(&frame, position, Some(previous)))
+        })?;
+        frame.resize(frame.len().next_multiple_of(self.block_bytes as usize), 0);
+        Some(frame)
+    }
+}
+
+pub(crate) fn compute_stripes(payload_bytes: usize) -> Stripes {
+    Stripes::from_length(FRAME_HEADER_BYTES + payload_bytes, SECTOR_BYTES)
 }
 
 /// Returns the payload and the unpadded length of what claims to be a frame at the front of `input`. Nothing is verified.

@@ -277,6 +277,7 @@ impl SegmentPool {
             number,
             block_bytes: directory.options.block_bytes,
             checksum_key,
+            has_parity: true,
         };
         let mut header_block = directory.encode_container(&header);
         header_block.resize(header.get_first_position() as usize, 0);

@@ -1,7 +1,8 @@
-//! Reads the log without changing it, and tells a torn tail from damage.
+//! Reads the log, and tells a torn tail from damage.
 //!
 //! The log ends at the first frame that is missing, fails its checksum or does not follow its predecessor. That is
 //! damage if any intact frame header after it, in any segment, says that the log was synced past that offset.
+//! Otherwise the frame may be torn or damaged, and a start restores it from its parity if it can.
 
 use kestrel_protocol::ids::Sequence;
 
@@ -153,11 +154,37 @@ impl DataDirectory {
         Ok(false)
     }
 
-    /// Makes what reads of the log return durable.
-    pub(crate) fn sync_segments(&self) -> Result<()> {
+    /// Makes what reads of the log return durable, restores the frames at its end, and verifies every frame.
+    pub(crate) fn recover_segments(&self) -> Result<LogSummary> {
         for number in self.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)? {
             self.sync_before_reading(&format_segment_path(number))?;
         }
-        Ok(())
+        loop {
+            let summary = self.scan_log(0, |_| Ok(()))?;
+            if !self.restore_next_frame(&summary)? {
+                return Ok(summary);
+            }
+        }
+    }
+
+    /// Rewrites the frame after the end of the log if its parity restores it, and returns whether it did. That is right
+    /// for a damaged frame and for a torn one, so the two need not be told apart.
+    fn restore_next_frame(&self, summary: &LogSummary) -> Result<bool> {
+        let last = summary.get_last_used();
+        for segment in std::iter::once(last).chain(summary.spare.first()) {
+            let path = format_segment_path(segment.header.number);
+            let mut file = self.open_file(&path, OpenMode::Write)?;
+            let input = file.read_range(segment.position, u64::MAX)?;
+            let header = &segment.header;
+            if let Some(frame) = header.restore_frame(&input, segment.position, last.end) {
+                if input.starts_with(&frame) {
+                    return Err(file.report_damage("two reads of its last frame differ"));
+                }
+                file.write_at(segment.position, &frame)?;
+                file.sync()?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -197,7 +197,7 @@ fn recover_log(directory: &DataDirectory, queues: &Arc<SegmentQueues>) -> Result
     let (covered_count, snapshot) = read_newest_snapshot(directory)?.unzip();
     let covered_count = covered_count.unwrap_or(0);
 
-    directory.sync_segments()?;
+    directory.recover_segments()?;
     let mut records = Vec::new();
     let summary = directory.scan_log(0, |segment| {
         collect_records(directory, &segment, covered_count, &mut records)

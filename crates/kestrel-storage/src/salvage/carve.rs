@@ -14,7 +14,7 @@ use super::format::HistoryItem;
 use crate::archive::file::{decode_run, decompress_frame};
 use crate::archive::repair::BLOCK_ALIGNMENT_MIN;
 use crate::container::HEADER_BYTES_MAX;
-use crate::log::format::{SegmentHeader, split_unverified_frame};
+use crate::log::format::{SegmentHeader, compute_stripes, split_unverified_frame};
 use crate::log::records::decode_records;
 use crate::store::Store;
 
@@ -58,9 +58,10 @@ impl<'a> Findings<'a> {
             let is_intact = frame.is_some();
             let records =
                 split_unverified_frame(&contents[position..]).and_then(|(payload, frame_bytes)| {
-                    Some((decode_records(payload).ok()?, frame_bytes))
+                    let stripes = compute_stripes(payload.len());
+                    Some((decode_records(payload).ok()?, frame_bytes, stripes))
                 });
-            let Some((records, frame_bytes)) = records else {
+            let Some((records, frame_bytes, stripes)) = records else {
                 position += BLOCK_ALIGNMENT_MIN;
                 continue;
             };
@@ -76,7 +77,15 @@ impl<'a> Findings<'a> {
             for record in records {
                 self.add_record(record, is_intact);
             }
-            unread_position = position + frame_bytes;
+            let has_parity = match header {
+                Some(header) if is_intact => header.has_parity,
+                _ => stripes.is_consistent(&contents[position..]),
+            };
+            unread_position = if has_parity {
+                contents.len().min(position + stripes.get_total_bytes())
+            } else {
+                position + frame_bytes
+            };
             position = unread_position.next_multiple_of(BLOCK_ALIGNMENT_MIN);
         }
         self.carve_bytes(&contents[unread_position..]);
@@ -130,6 +139,13 @@ impl<'a> Findings<'a> {
     }
 
     fn carve_blocks(&mut self, contents: &[u8]) {
+        for run in self.store.restore_runs(contents) {
+            if run.proof.is_valid(&self.store.cluster) {
+                self.history.carved_batches.extend(run.batches);
+                self.history.commit_proofs.push(run.proof);
+            }
+        }
+
         let mut remaining_bytes = PEER_MESSAGE_BYTES_MAX + CARVED_SIZE_FACTOR * contents.len();
         for offset in (0..contents.len()).step_by(BLOCK_ALIGNMENT_MIN) {
             let block = &contents[offset..];

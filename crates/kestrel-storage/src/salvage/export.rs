@@ -15,13 +15,16 @@ use super::format::{
 };
 use super::fragments::write_fragments;
 use super::{ABANDONED_SUFFIX, parse_leading_number};
+use crate::archive::file::SequenceRange;
 use crate::archive::index::ArchiveIndex;
 use crate::checkpoint::file::{CHECKPOINT_EXTENSION, PROOF_EXTENSION};
 use crate::container::Stored;
 use crate::disk::Disk;
 use crate::error::Result;
 use crate::prune::PIN_DIRECTORY;
-use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DIRECTORIES, LOG_DIRECTORY, Store};
+use crate::store::{
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, LOG_DIRECTORY, Store,
+};
 
 /// The directories that can hold checkpoints and their proofs.
 pub(super) const CHECKPOINT_DIRECTORIES: [&str; 3] =
@@ -180,11 +183,24 @@ impl Export<'_> {
                 } else if covered_paths.binary_search(&path).is_err() {
                     let mut findings = Findings::new(source);
                     findings.read_archive_file(&source.read_readable_bytes(&path)?.0);
+                    self.add_archive_end(&name, &findings.history)?;
                     self.add_findings(source, findings)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Keeps the last sequence in the name of a sealed or moved file, if the file's `history` has lost that proof.
+    fn add_archive_end(&mut self, name: &str, history: &HistoryItem) -> Result<()> {
+        let sealed_name = name.split(DAMAGED_INFIX).next().unwrap_or(name);
+        let mut proven_points = history.commit_proofs.iter().map(|proof| proof.body.0.point);
+        match SequenceRange::from_sealed_name(sealed_name).map(|range| range.last) {
+            Some(sequence) if proven_points.all(|point| point.sequence != sequence) => {
+                (self.writer).write_item(ItemKey::DamagedArchiveEnd { sequence }, &())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether the batch at `sequence` fills a gap of the own archive, or links one to the stable checkpoint.

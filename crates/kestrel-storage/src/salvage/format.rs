@@ -56,6 +56,10 @@ pub(super) enum ItemKey {
     },
     /// A [`Confirmation`]. Such a file holds nothing else.
     Confirmation,
+    /// Says that a damaged archive file has held the final batch at `sequence`. It has no value.
+    DamagedArchiveEnd {
+        sequence: Sequence,
+    },
 }
 
 impl ItemKey {

@@ -16,7 +16,7 @@ use kestrel_protocol::state_machine::{NoEvents, StateMachine};
 use super::base::{Base, select_base};
 use super::chain::{Chain, TailSelection, is_unused_view_start};
 use super::configurations::extend_chain;
-use super::format::{Endorsement, Holders, SALVAGE_SUFFIX, SalvageFile, Trust};
+use super::format::{Endorsement, Holders, ItemKey, SALVAGE_SUFFIX, SalvageFile, Trust};
 use super::freshness::check_files;
 use super::history::{MergedHistory, execute_history};
 use super::lineage::{LatestBatch, Lineage};
@@ -101,7 +101,7 @@ impl Store {
             &options,
             &mut file_problems,
         );
-        let mut losses = list_losses(&base, &history, &start.chain);
+        let mut losses = list_losses(&files, &base, &history, &start.chain);
         let approved_number = engine.get_configuration().number;
         if approved_number < cluster.get_configuration_number() {
             losses.push(PossibleLoss::ConfigurationApproval {
@@ -293,7 +293,12 @@ fn list_reachable_points(history: &MergedHistory<'_>) -> Vec<HistoryPoint> {
     points
 }
 
-fn list_losses(base: &Base, history: &MergedHistory<'_>, chain: &Chain) -> Vec<PossibleLoss> {
+fn list_losses(
+    files: &[SalvageFile],
+    base: &Base,
+    history: &MergedHistory<'_>,
+    chain: &Chain,
+) -> Vec<PossibleLoss> {
     let final_sequence = history.final_point.sequence;
     let is_lost = |point: &HistoryPoint| point.sequence > final_sequence && !chain.contains(*point);
     let certified_rank = chain.report.certificate.body.0.get_rank();
@@ -323,6 +328,24 @@ fn list_losses(base: &Base, history: &MergedHistory<'_>, chain: &Chain) -> Vec<P
             last: point.sequence,
         });
         known_sequence = known_sequence.max(point.sequence);
+    }
+
+    let mut archive_ends = BTreeMap::<_, Holders>::new();
+    for file in files {
+        for entry in &file.entries {
+            if let ItemKey::DamagedArchiveEnd { sequence } = entry.get_key()
+                && sequence > known_sequence
+            {
+                archive_ends
+                    .entry(sequence)
+                    .or_default()
+                    .insert(file.replica);
+            }
+        }
+    }
+    if let Some((last, holders)) = archive_ends.pop_last() {
+        let holders = holders.to_ids();
+        losses.push(PossibleLoss::VotedBatches { last, holders });
     }
 
     let mut later_batches = history

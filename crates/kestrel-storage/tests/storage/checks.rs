@@ -1,6 +1,7 @@
 //! The operators' checks and copies read all that is stored, and change nothing that they cannot read.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
@@ -12,8 +13,8 @@ use kestrel_protocol::message::peer::{PEER_MESSAGE_BYTES_MAX, PeerMessage};
 use kestrel_storage::{ArchiveCheck, Disk, DiskFile, DiskLock, OpenMode, Store};
 
 use crate::fixture::{
-    Node, Promises, check_final_runs, create_cluster, create_filled_disk, create_forked_run,
-    create_options, create_run, create_store, get_point, list_paths,
+    Node, Promises, check_final_runs, copy_disk, create_cluster, create_filled_disk,
+    create_forked_run, create_options, create_run, create_store, get_point, list_paths,
 };
 use crate::peers::{LAST_SEQUENCE, create_source, request_answer};
 
@@ -179,21 +180,42 @@ fn salvage_refuses_a_backup_directory_without_replica_data() {
     assert!(result.unwrap_err().to_string().contains("not a backup"));
 }
 
-#[test]
-#[should_panic(expected = "known issue: a synced vote is dropped without a fence")]
-fn known_issue_damage_to_the_last_synced_frame_passes_for_a_torn_write() {
+/// Returns a disk that has lost power after the sync of batch 2, the path of its segment, and the bytes of its last frame.
+fn create_disk_with_unmarked_frame() -> (SimulatedDisk, String, Range<usize>) {
     let disk = SimulatedDisk::new(0);
     Node::create(&disk)
         .append_through(2, &mut Promises::default())
         .unwrap();
     disk.lose_power();
     let encoded = codec::encode(&create_run(2, 2).batches[0]);
-    for (path, contents) in disk.read_files() {
-        if let Some(offset) = memchr::memmem::find(&contents, &encoded) {
-            disk.flip_bit(&path, 8 * offset).unwrap();
+    let (path, frame) = (disk.read_files().into_iter())
+        .find_map(|(path, contents)| {
+            let offset = memchr::memmem::find(&contents, &encoded)?;
+            let start = memchr::memmem::rfind(&contents[..offset], b"KSTLFRAM")?;
+            Some((path, start..offset + encoded.len()))
+        })
+        .unwrap();
+    (disk, path, frame)
+}
+
+#[test]
+fn damage_to_the_last_synced_frame_is_repaired() {
+    let (source, path, frame) = create_disk_with_unmarked_frame();
+    for offset in frame.step_by(7) {
+        let disk = copy_disk(&source, 1);
+        disk.flip_bit(&path, 8 * offset).unwrap();
+        for seed in [2, 3] {
+            let node = Node::open(create_store(&disk, seed)).unwrap();
+            assert_eq!((node.is_fenced(), node.get_voted_sequence()), (false, 2));
         }
     }
+}
 
+#[test]
+#[should_panic(expected = "known issue: a synced vote is dropped without a fence")]
+fn known_issue_disk_that_has_lost_its_last_synced_write_is_not_fenced() {
+    let (disk, path, frame) = create_disk_with_unmarked_frame();
+    disk.truncate_file(&path, frame.start).unwrap();
     let node = Node::open(create_store(&disk, 2)).unwrap();
     assert!(
         node.is_fenced() || node.get_voted_sequence() == 2,

@@ -1,6 +1,7 @@
 //! Crashes, failing syncs and full disks lose nothing that was synced, and never fence.
 
 use kestrel_lab::simulator::disk::{DiskFailure, SimulatedDisk};
+use kestrel_protocol::codec;
 use kestrel_protocol::ids::WritePosition;
 use kestrel_protocol::record::Record;
 use kestrel_storage::{Disk, OpenMode, StorageError};
@@ -234,18 +235,18 @@ fn disk_that_fills_between_two_checks_loses_nothing() {
 
 #[test]
 fn stale_frame_does_not_continue_a_log_that_has_reached_its_offset_again() {
-    const FRAME_HEADER_BYTES: usize = 104;
-    const BODY_BYTES: usize = 350;
+    const BODY_BYTES: usize = 150;
     let (disk, path) = (SimulatedDisk::new(0), "log/000000000001.wal");
     let mut log = Node::create(&disk).opened.log;
     for record in [
         Record::Batch(create_batch(get_point(0), vec![0x77; BODY_BYTES])),
+        Record::Fenced(false),
         Record::Fenced(true),
     ] {
         log.append(&record);
         log.write().unwrap();
     }
-    // The first frame, of two blocks, is torn, and the second reaches the disk.
+    // The first frame is torn in its data and in its parity, and the others reach the disk.
     let (_, contents) = disk
         .read_files()
         .into_iter()
@@ -257,15 +258,15 @@ fn stale_frame_does_not_continue_a_log_that_has_reached_its_offset_again() {
         .unwrap();
     disk.open_file(path, OpenMode::Write)
         .unwrap()
-        .write_at(body_offset as u64, &[0; 8])
+        .write_at(body_offset as u64, &[0; 512])
         .unwrap();
     disk.kill_process();
-    // Recovery's empty frame and this one take the same two blocks, and end at the same log offset.
+    // Recovery's empty frame and this one take the blocks of the first two, and end at the same log offset.
     let mut log = Node::open(create_store(&disk, 2)).unwrap().opened.log;
     assert!(!log.get_state().is_fenced);
     log.append(&Record::Batch(create_batch(
         get_point(0),
-        vec![0x77; BODY_BYTES - FRAME_HEADER_BYTES],
+        vec![0x77; BODY_BYTES + codec::encode(&Record::Fenced(false)).len()],
     )));
     log.sync().unwrap();
     disk.lose_power();

@@ -37,7 +37,7 @@ fn mutated_file_never_yields_a_wrong_history() {
     let original = create_filled_disk(LAST_SEQUENCE);
     let (files, mut random) = (original.read_files(), StdRng::seed_from_u64(0));
     let (mut fenced_count, mut unreadable_count) = (0, 0);
-    for _ in 0..3000 {
+    for _ in 0..6000 {
         let (path, mut contents) = files.choose(&mut random).unwrap().clone();
         mutate_contents(
             &mut contents,

@@ -216,6 +216,7 @@ fn crash_at_every_operation_of_an_archive_repair_keeps_the_intact_blocks() {
         let disk = copy_disk(&original, success_count);
         disk.flip_bit(&path, 8 * (offset + 20)).unwrap();
         let mut node = Node::open(create_store(&disk, 2)).unwrap();
+        node.poll_until_idle();
         disk.schedule_failure(DiskFailure::Halt, success_count);
         request_runs(&mut node, 1);
         let is_finished = !disk.is_halted();

@@ -14,13 +14,12 @@ use kestrel_protocol::membership::{
 use kestrel_protocol::message::consensus::Vote;
 use kestrel_protocol::record::Record;
 use kestrel_protocol::status::ReplicaState;
-use kestrel_storage::{Disk, RecoveryOptions, RecoveryPlan, Store};
+use kestrel_storage::{Disk, PossibleLoss, RecoveryOptions, RecoveryPlan, SalvageReport, Store};
 
 use super::venue::Venue;
 use crate::fixture::{
     CLUSTER, Node, Promises, Recorder, check_final_runs, create_cluster, create_filled_disk,
-    create_forked_run, create_options, create_run, create_store, get_point, list_paths,
-    sign_quorum,
+    create_forked_run, create_options, create_run, create_store, get_point, sign_quorum,
 };
 
 const REHEARSAL_TIME: Timestamp = Timestamp(100_000_000);
@@ -275,28 +274,51 @@ fn known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork() {
     );
 }
 
+/// Returns the report of a recovery from one archive file of 12 batches, to which `damage_file` has been applied.
+fn recover_from_archive(damage_file: impl Fn(&SimulatedDisk, &str, &[u8])) -> SalvageReport {
+    let [directory, disk, backup] = [0, 1, 2].map(SimulatedDisk::new);
+    let mut node = Node::create(&backup);
+    node.run_task(LedgerTask::Finalize(Arc::new(create_run(1, 6))));
+    node.run_task(LedgerTask::Finalize(Arc::new(create_run(7, 12))));
+    node.shut_down();
+    // A start seals the file.
+    drop(Node::open(create_store(&backup, 2)).unwrap());
+    let mut files = backup.read_files().into_iter();
+    let (path, contents) = files.find(|(path, _)| path.ends_with(".runs")).unwrap();
+    damage_file(&backup, &path, &contents);
+
+    write_salvage_file(&directory, 0, &disk, &[Arc::new(backup)], NOW);
+    plan_recovery(&create_store(&disk, 2), &directory, None).report
+}
+
 #[test]
-#[should_panic(expected = "known issue: archived batches are lost")]
-fn known_issue_archive_blocks_that_do_not_decompress_are_not_merged() {
-    let create_backup = |damage_offset: usize| {
-        let disk = create_filled_disk(6);
-        for path in list_paths(&disk, ".wal") {
-            disk.remove_file(&path).unwrap();
+fn archive_blocks_that_do_not_decompress_are_restored_from_their_parity() {
+    let report = recover_from_archive(|disk, path, contents| {
+        for offset in memchr::memmem::find_iter(contents, &0xFD2F_B528_u32.to_le_bytes()) {
+            disk.flip_bit(path, 8 * offset).unwrap();
         }
-        let (path, contents) = disk.read_files().remove(0);
-        let frame_offset = memchr::memmem::find(&contents, &0xFD2F_B528_u32.to_le_bytes()).unwrap();
-        disk.flip_bit(&path, 8 * (frame_offset + damage_offset))
-            .unwrap();
-        Arc::new(disk) as Arc<dyn Disk>
+    });
+    assert_eq!((report.tip, report.losses), (get_point(12), Vec::new()));
+
+    for sector_index in 0..8 {
+        let report = recover_from_archive(|disk, path, _| {
+            let offset = 512 * sector_index;
+            disk.fail_reads(path, offset..offset + 512).unwrap();
+        });
+        assert_eq!((report.tip, report.losses), (get_point(12), Vec::new()));
+    }
+}
+
+#[test]
+fn archive_file_of_which_nothing_is_readable_is_named_as_a_loss() {
+    let report = recover_from_archive(|disk, path, contents| {
+        disk.fail_reads(path, 0..contents.len()).unwrap();
+    });
+    let expected = PossibleLoss::VotedBatches {
+        last: Sequence(12),
+        holders: vec![ReplicaId(0)],
     };
-    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
-    write_salvage_file(&directory, 0, &disk, &[0, 1, 2].map(create_backup), NOW);
-    let report = plan_recovery(&create_store(&disk, 2), &directory, None).report;
-    assert_eq!(
-        report.tip,
-        get_point(6),
-        "known issue: archived batches are lost"
-    );
+    assert_eq!((report.tip, report.losses), (get_point(0), vec![expected]));
 }
 
 #[test]
