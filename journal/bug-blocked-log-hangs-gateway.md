@@ -6,6 +6,6 @@
 
 **Cause.** The network thread blocked in a log line.
 
-**Fix.** The gateway shares the [replica's fix](bug-blocked-log-stops-replica.md), and its test.
+**Fix.** The gateway shares the [replica's fix](bug-blocked-log-stops-replica.md).
 
-**Test.** `replica_whose_standard_error_is_full_votes_and_stops`.
+**Test.** `gateway_whose_standard_error_is_full_serves_its_traders`.

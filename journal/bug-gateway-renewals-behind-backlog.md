@@ -8,6 +8,7 @@
 
 **Fix.** `DriverLink` gives the gateway's reserved sessions priority.
 
-**Test.** `session_with_priority_sends_ahead_of_a_backlog_and_in_a_probe`.
+**Tests.** `backlog_of_other_sessions_does_not_cancel_the_orders_of_an_idle_trader`,
+`session_with_priority_sends_ahead_of_a_backlog_and_in_a_probe`.
 
 **Cost.** None.

@@ -10,8 +10,8 @@ use crate::application::Readiness;
 use crate::authentication::{Authenticator, LogonRefusal};
 use crate::garbled_input::{FramingLost, GarbledInput};
 use crate::message::{Frame, Message, find_frame};
-use crate::session::{Output, Session, SessionCall, is_session_message};
-use crate::{Application, GatewayConfig, ParsedInput, SessionConfig, Store};
+use crate::session::{Output, PreparedLogout, Session, SessionCall, is_session_message};
+use crate::{Application, GatewayConfig, ParsedInput, SessionConfig, Store, tag};
 
 /// A connection that has sent no valid Logon by then is closed.
 pub const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
@@ -192,6 +192,12 @@ impl Acceptor {
                 self.active_connections.insert(id);
             }
         }
+    }
+
+    /// See [`Session::prepare_logout`].
+    pub(crate) fn prepare_logout(&self, id: ConnectionId, store: &Store) -> Option<PreparedLogout> {
+        let session = self.connections.get(&id)?.get_session()?;
+        session.prepare_logout(store.find_session(session.config.id)?)
     }
 
     /// Asks every trader to log out, and refuses further connections.
@@ -386,11 +392,14 @@ impl Acceptor {
                 true
             }
             Readiness::Refused(_) => {
-                // A state without MsgSeqNums may replace a lost one, so its Logout could reuse a number.
+                // A state without MsgSeqNums may be a standby's. An engine that keeps its numbers may count the Logout
+                // as the active gateway's next message, and then never asks for that report.
                 let has_numbers = store.find_session(session.config.id).is_some_and(|stored| {
                     stored.counters.last_outgoing > 0 || stored.counters.reserved_outgoing > 0
                 });
-                if !has_numbers {
+                let is_reset =
+                    message.and_then(|logon| logon.get_number(tag::MSG_SEQ_NUM)) == Some(1);
+                if !has_numbers && !is_reset {
                     return Err(LogonRefusal::NotRecovered);
                 }
                 store

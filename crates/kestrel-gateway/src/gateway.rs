@@ -10,7 +10,7 @@ use kestrel_storage::{SyncReceipt, SyncTask};
 
 use crate::gate::{Gate, HeldOutput, Release};
 use crate::journal::Journal;
-use crate::session::OUTPUT_BYTES_MAX;
+use crate::session::{OUTPUT_BYTES_MAX, PreparedLogout, STALLED_DISK_TEXT};
 use crate::store::{Header, Table};
 use crate::{
     Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, GatewayState, GatewayStatus,
@@ -31,6 +31,8 @@ pub struct RoundOutput {
     pub releases: Vec<Release>,
     /// The connections that have been authenticated, each with its session. A connection can be listed again.
     pub authenticated: Vec<(ConnectionId, SessionId)>,
+    /// The connections that have had output or have ended in the round, whether that is released or held.
+    pub changed_connections: Vec<ConnectionId>,
     /// Run it, and pass its receipt to [`Gateway::finish_sync`].
     pub sync_task: Option<SyncTask>,
     /// Pass it to the journal's compactor.
@@ -192,8 +194,8 @@ impl<A: Application> Gateway<A> {
             && !std::mem::replace(&mut self.is_disk_stalled, true)
         {
             tracing::error!(timeout = ?SYNC_TIMEOUT, "a sync of state_directory hangs; logging the traders out, and leaving the lease to a standby");
-            let text = "The gateway's disk does not respond";
-            self.acceptor.close_sessions(text, now, &mut self.store);
+            self.acceptor
+                .close_sessions(STALLED_DISK_TEXT, now, &mut self.store);
             self.application.set_disk_stalled(true);
         }
     }
@@ -204,6 +206,17 @@ impl<A: Application> Gateway<A> {
         now: Now,
         get_unsent_bytes: impl Fn(ConnectionId) -> usize,
     ) -> Result<RoundOutput, GatewayError> {
+        let mut output = self.prepare_round(now, get_unsent_bytes);
+        self.schedule_io(now.monotonic, &mut output)?;
+        Ok(output)
+    }
+
+    /// The part of [`Self::finish_round`] that cannot hang. No release may leave before [`Self::schedule_io`].
+    pub(crate) fn prepare_round(
+        &mut self,
+        now: Now,
+        get_unsent_bytes: impl Fn(ConnectionId) -> usize,
+    ) -> RoundOutput {
         self.detect_stalled_disk(now);
         let gate = &self.gate;
         let is_writable =
@@ -228,6 +241,9 @@ impl<A: Application> Gateway<A> {
                 );
                 self.acceptor.close_connection(update.connection);
             }
+            if update.is_closed || !update.output.buffer.is_empty() {
+                output.changed_connections.push(update.connection);
+            }
             self.gate.hold_output(HeldOutput {
                 record_number,
                 round_time: now.monotonic,
@@ -236,11 +252,22 @@ impl<A: Application> Gateway<A> {
         }
 
         output.releases = self.take_releases(now.monotonic);
-        self.schedule_io(now.monotonic, &mut output)?;
-        if has_backlog {
-            output.timeout = Some(Duration::ZERO);
-        }
-        Ok(output)
+        output.timeout = has_backlog.then_some(Duration::ZERO);
+        output
+    }
+
+    /// Returns a Logout for connection `id`, unless it has held output. An engine may count the Logout as the first of
+    /// those messages, whose record may yet reach the disk, and would then never ask for it.
+    pub(crate) fn prepare_logout(&self, id: ConnectionId) -> Option<PreparedLogout> {
+        (self.gate.count_held_bytes(id) == 0)
+            .then(|| self.acceptor.prepare_logout(id, &self.store))?
+    }
+
+    /// Records that another thread has sent `logout` on connection `id`.
+    pub(crate) fn record_logout(&mut self, id: ConnectionId, logout: &PreparedLogout) {
+        let counters = &mut self.store.change_session(logout.session).counters;
+        counters.last_outgoing = counters.last_outgoing.max(logout.number);
+        self.acceptor.close_connection(id);
     }
 
     fn take_releases(&mut self, now: Duration) -> Vec<Release> {
@@ -283,7 +310,11 @@ impl<A: Application> Gateway<A> {
         journal.get_record_count()
     }
 
-    fn schedule_io(&mut self, now: Duration, output: &mut RoundOutput) -> Result<(), GatewayError> {
+    pub(crate) fn schedule_io(
+        &mut self,
+        now: Duration,
+        output: &mut RoundOutput,
+    ) -> Result<(), GatewayError> {
         let Some(journal) = &mut self.journal else {
             return Ok(());
         };
@@ -303,9 +334,9 @@ impl<A: Application> Gateway<A> {
 
         output.released_record_count = journal.take_released_count();
         if journal.is_sweeping() {
-            output.timeout = Some(Duration::from_millis(1));
+            output.timeout.get_or_insert(Duration::from_millis(1));
         } else if journal.get_synced_count() < journal.get_record_count() {
-            output.timeout = Some(SYNC_INTERVAL);
+            output.timeout.get_or_insert(SYNC_INTERVAL);
         }
         Ok(())
     }

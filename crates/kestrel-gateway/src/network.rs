@@ -25,6 +25,7 @@ use crate::acceptor::LOGON_TIMEOUT;
 use crate::metrics::{Metrics, Stage};
 use crate::threads::{PlaceThread, spawn_placed_thread};
 use crate::watchdog::Watchdog;
+use crate::windowed_socket::WindowedSocket;
 use crate::{ConnectionId, GatewayError, OutputBuffer, ParsedInput, TlsConfig};
 
 /// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds the queue to the main thread. Further input waits in the sockets.
@@ -43,9 +44,25 @@ const KEEPALIVE_PROBE_COUNT: u32 = 3;
 const PEER_SILENCE_MAX: Duration = Duration::from_secs(25);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns how long the peer of a socket has been silent, or zero unless it has left the kernel's packets unanswered. It needs
-/// unsafe code, so the program supplies it.
-pub type ReadPeerSilence = fn(RawFd) -> io::Result<Duration>;
+/// How long a Logout has to leave after the disk has stalled.
+const STALL_CLOSE_DELAY: Duration = Duration::from_millis(250);
+
+/// Reads the kernel's state of a socket. That needs unsafe code, so the program supplies it.
+#[derive(Clone, Copy)]
+pub struct SocketProbes {
+    /// Returns how long the peer has been silent, or zero unless it has left the kernel's packets unanswered.
+    pub read_peer_silence: fn(RawFd) -> io::Result<Duration>,
+    /// Returns how many more bytes fit the peer's receive window, or `None` if writes need no such limit.
+    pub read_free_window: fn(RawFd) -> io::Result<Option<usize>>,
+}
+
+impl SocketProbes {
+    /// Detects no vanished peer beyond what the kernel does by itself.
+    pub const NONE: Self = Self {
+        read_peer_silence: |_| Ok(Duration::ZERO),
+        read_free_window: |_| Ok(None),
+    };
+}
 
 pub enum Input {
     Connected(Writer),
@@ -76,9 +93,14 @@ impl Writer {
     }
 
     pub fn queue_output(&self, buffer: OutputBuffer) {
-        self.unsent_bytes
-            .fetch_add(buffer.estimate_byte_count(), Ordering::Relaxed);
-        _ = self.chunks.send((buffer, Instant::now()));
+        queue_chunk(&self.chunks, &self.unsent_bytes, buffer);
+    }
+
+    pub fn downgrade(&self) -> WeakWriter {
+        WeakWriter {
+            chunks: self.chunks.downgrade(),
+            unsent_bytes: self.unsent_bytes.clone(),
+        }
     }
 
     /// Protects the connection from eviction by connections that have not logged on.
@@ -89,13 +111,36 @@ impl Writer {
     }
 }
 
+/// A [`Writer`] that does not keep its connection open.
+pub struct WeakWriter {
+    chunks: mpsc::WeakUnboundedSender<(OutputBuffer, Instant)>,
+    unsent_bytes: Arc<AtomicUsize>,
+}
+
+impl WeakWriter {
+    pub fn queue_output(&self, buffer: OutputBuffer) {
+        if let Some(chunks) = self.chunks.upgrade() {
+            queue_chunk(&chunks, &self.unsent_bytes, buffer);
+        }
+    }
+}
+
+fn queue_chunk(
+    chunks: &mpsc::UnboundedSender<(OutputBuffer, Instant)>,
+    unsent_bytes: &AtomicUsize,
+    buffer: OutputBuffer,
+) {
+    unsent_bytes.fetch_add(buffer.estimate_byte_count(), Ordering::Relaxed);
+    _ = chunks.send((buffer, Instant::now()));
+}
+
 pub struct Network {
     pub tls: Option<TlsAcceptor>,
     pub inputs: mpsc::Sender<(ConnectionId, Input)>,
     pub metrics: Arc<Metrics>,
     pub watchdog: Arc<Watchdog>,
     pub wake: Box<dyn Fn() + Send + Sync>,
-    pub read_peer_silence: ReadPeerSilence,
+    pub socket_probes: SocketProbes,
 }
 
 pub fn load_tls(config: &TlsConfig) -> Result<TlsAcceptor, GatewayError> {
@@ -162,7 +207,7 @@ impl Network {
                 let error = result.err().map(tracing::field::display);
                 tracing::info!(connection = id, %address, error, "a connection ended");
             }
-            () = self.watchdog.wait_for_stall() => {}
+            () = async { self.watchdog.wait_for_stall().await; sleep(STALL_CLOSE_DELAY).await } => {}
             _ = connection.eviction => {
                 tracing::warn!(connection = id, %address, "closed a connection, because too many have not logged on");
             }
@@ -183,6 +228,7 @@ impl Network {
     ) -> io::Result<()> {
         configure_socket(&socket)?;
         let watch = self.watch_peer(socket.as_raw_fd());
+        let socket = WindowedSocket::new(socket, self.socket_probes.read_free_window);
         let service = async {
             match &self.tls {
                 Some(tls) => {
@@ -200,7 +246,7 @@ impl Network {
 
     /// Fails once the host at the other end of `socket` has vanished.
     async fn watch_peer(&self, socket: RawFd) -> io::Result<()> {
-        while (self.read_peer_silence)(socket)? < PEER_SILENCE_MAX {
+        while (self.socket_probes.read_peer_silence)(socket)? < PEER_SILENCE_MAX {
             sleep(SILENCE_CHECK_INTERVAL).await;
         }
         Err(io::ErrorKind::TimedOut.into())
@@ -292,7 +338,7 @@ mod tests {
             metrics: Arc::default(),
             watchdog: watchdog.clone(),
             wake: Box::new(|| {}),
-            read_peer_silence: |_| Ok(Duration::ZERO),
+            socket_probes: SocketProbes::NONE,
         };
         let place_thread: PlaceThread = Arc::new(|| {});
         network
@@ -300,6 +346,6 @@ mod tests {
             .unwrap();
 
         let _connected = inputs.blocking_recv().unwrap();
-        assert_eq!(watchdog.guard_call(|| socket.read(&mut [0])).unwrap(), 0);
+        assert_eq!(watchdog.guard_call(|| socket.read(&mut [0])).0.unwrap(), 0);
     }
 }

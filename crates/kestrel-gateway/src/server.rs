@@ -22,9 +22,7 @@ use crate::gateway::RoundOutput;
 use crate::journal::JournalOptions;
 use crate::link::read_wall_clock;
 use crate::metrics::{Metrics, Stage};
-use crate::network::{
-    CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, ReadPeerSilence, Writer, load_tls,
-};
+use crate::network::{CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, SocketProbes, Writer, load_tls};
 use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
 use crate::threads::PlaceThread;
@@ -109,7 +107,7 @@ pub struct Server<A> {
     port: Port,
     compactor: Option<Compactor>,
     place_thread: PlaceThread,
-    read_peer_silence: ReadPeerSilence,
+    socket_probes: SocketProbes,
 }
 
 impl Server<Echo> {
@@ -123,7 +121,7 @@ impl Server<Echo> {
             metrics,
             compactor: None,
             place_thread: Arc::new(|| {}),
-            read_peer_silence: |_| Ok(Duration::ZERO),
+            socket_probes: SocketProbes::NONE,
         })
     }
 }
@@ -135,7 +133,7 @@ impl Server<Trading<ThreadedLink>> {
         directory: &ClusterDirectory,
         cluster_config: &ClusterConfig,
         place_thread: PlaceThread,
-        read_peer_silence: ReadPeerSilence,
+        socket_probes: SocketProbes,
     ) -> Result<Self, GatewayError> {
         let metrics = Arc::<Metrics>::default();
         let connect = |client: ClientId| {
@@ -189,7 +187,7 @@ impl Server<Trading<ThreadedLink>> {
             port,
             compactor: Some(opened.compactor),
             place_thread,
-            read_peer_silence,
+            socket_probes,
         })
     }
 }
@@ -268,7 +266,7 @@ impl<A: Application> Server<A> {
             inputs: sender,
             metrics: self.metrics.clone(),
             wake: application.get_waker(),
-            read_peer_silence: self.read_peer_silence,
+            socket_probes: self.socket_probes,
         };
         network
             .spawn_thread(listener, limits, &self.place_thread)
@@ -373,8 +371,7 @@ impl<A: Application> EventLoop<A> {
         if let Some(disk_threads) = &self.disk_threads
             && let Some(receipt) = disk_threads.take_receipt()?
         {
-            self.watchdog
-                .guard_call(|| self.gateway.finish_sync(receipt))?;
+            self.call_disk(|gateway| gateway.finish_sync(receipt))?;
         }
 
         let now = self.read_clocks();
@@ -396,9 +393,11 @@ impl<A: Application> EventLoop<A> {
             Some(Some(writer)) => writer.get_unsent_bytes(),
             _ => 0,
         };
-        let output = self
-            .watchdog
-            .guard_call(|| self.gateway.finish_round(now, get_unsent_bytes))?;
+        let mut output = self.gateway.prepare_round(now, get_unsent_bytes);
+        for &id in &output.changed_connections {
+            self.watchdog.set_logout(id, None);
+        }
+        self.call_disk(|gateway| gateway.schedule_io(now.monotonic, &mut output))?;
         self.held_permits
             .retain(|&id, _| self.gateway.is_deferred(id));
         self.timeout = match output.timeout {
@@ -417,6 +416,15 @@ impl<A: Application> EventLoop<A> {
             self.metrics.set_status(self.gateway.get_status());
         }
         Ok(())
+    }
+
+    /// Runs `call`, which may hang in a write to the disk.
+    fn call_disk<T>(&mut self, call: impl FnOnce(&mut Gateway<A>) -> T) -> T {
+        let (result, sent_logouts) = self.watchdog.guard_call(|| call(&mut self.gateway));
+        for (id, logout) in sent_logouts {
+            self.gateway.record_logout(id, &logout);
+        }
+        result
     }
 
     fn handle_input(&mut self, id: ConnectionId, input: Input, now: Now) {
@@ -473,6 +481,9 @@ impl<A: Application> EventLoop<A> {
                     .record_stage(Stage::SyncWait, now.monotonic - release.round_time);
             }
             writer.queue_output(release.buffer);
+            let logout = self.gateway.prepare_logout(id);
+            self.watchdog
+                .set_logout(id, logout.map(|logout| (logout, writer.downgrade())));
             if release.is_last {
                 *entry = None;
             }

@@ -1,30 +1,59 @@
 //! Notices that the main thread hangs in a write to `state_directory`, as on a frozen file system.
 //!
-//! That thread can then send no Logout, so the network thread closes the connections, and the traders fail over.
+//! The network thread then sends the Logouts that the main thread has prepared, and closes the connections.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::watch;
 
+use crate::ConnectionId;
 use crate::gateway::SYNC_TIMEOUT;
+use crate::link::read_wall_clock;
+use crate::network::WeakWriter;
+use crate::session::PreparedLogout;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub struct Watchdog {
+struct State {
     /// Increases at the start and at the end of each guarded call, so it is odd during one.
-    transition_count: AtomicU64,
+    transition_count: u64,
+    prepared_logouts: BTreeMap<ConnectionId, (PreparedLogout, WeakWriter)>,
+    sent_logouts: Vec<(ConnectionId, PreparedLogout)>,
+}
+
+#[derive(Default)]
+pub struct Watchdog {
+    state: Mutex<State>,
     is_stalled: watch::Sender<bool>,
 }
 
 impl Watchdog {
-    /// Runs `call`, which may write to the disk.
-    pub fn guard_call<T>(&self, call: impl FnOnce() -> T) -> T {
-        self.transition_count.fetch_add(1, Ordering::Relaxed);
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    /// Runs `call`, which may write to the disk. Also returns the Logouts that have been sent during it.
+    pub fn guard_call<T>(
+        &self,
+        call: impl FnOnce() -> T,
+    ) -> (T, Vec<(ConnectionId, PreparedLogout)>) {
+        self.lock_state().transition_count += 1;
         let result = call();
-        self.transition_count.fetch_add(1, Ordering::Relaxed);
-        result
+        let mut state = self.lock_state();
+        state.transition_count += 1;
+        (result, std::mem::take(&mut state.sent_logouts))
+    }
+
+    /// Replaces what connection `id` gets at a stall.
+    pub fn set_logout(&self, id: ConnectionId, logout: Option<(PreparedLogout, WeakWriter)>) {
+        let logouts = &mut self.lock_state().prepared_logouts;
+        match logout {
+            Some(logout) => logouts.insert(id, logout),
+            None => logouts.remove(&id),
+        };
     }
 
     /// Never returns. It counts its own checks, so that a pause of the whole process is no stall.
@@ -32,7 +61,8 @@ impl Watchdog {
         let (mut previous_count, mut call_duration) = (0, Duration::ZERO);
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
-            let count = self.transition_count.load(Ordering::Relaxed);
+            let mut state = self.lock_state();
+            let count = state.transition_count;
             call_duration += CHECK_INTERVAL;
             if std::mem::replace(&mut previous_count, count) != count || count.is_multiple_of(2) {
                 call_duration = Duration::ZERO;
@@ -40,7 +70,11 @@ impl Watchdog {
 
             let is_stalled = call_duration >= SYNC_TIMEOUT;
             if is_stalled != self.is_stalled() && !self.is_stalled.send_replace(is_stalled) {
-                tracing::error!(timeout = ?SYNC_TIMEOUT, "a write to state_directory hangs; closing the traders' connections, and leaving the lease to a standby");
+                tracing::error!(timeout = ?SYNC_TIMEOUT, "a write to state_directory hangs; logging the traders out, and leaving the lease to a standby");
+                for (id, (logout, writer)) in std::mem::take(&mut state.prepared_logouts) {
+                    writer.queue_output(logout.format_message(read_wall_clock()));
+                    state.sent_logouts.push((id, logout));
+                }
             }
         }
     }

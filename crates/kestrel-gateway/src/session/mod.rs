@@ -4,6 +4,7 @@ mod incoming;
 mod logon;
 mod outgoing;
 mod output_buffer;
+mod prepared_logout;
 mod resend;
 mod sending_time;
 mod timers;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use kestrel_protocol::ids::{Now, Timestamp};
 
 pub use self::output_buffer::{OUTPUT_BYTES_MAX, Output, OutputBuffer};
+pub use self::prepared_logout::{PreparedLogout, STALLED_DISK_TEXT};
 pub use self::sending_time::is_sending_time_accurate;
 use crate::SessionConfig;
 use crate::message::{Fields, Message};

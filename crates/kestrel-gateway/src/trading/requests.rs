@@ -78,14 +78,13 @@ impl<'a> Request<'a> {
         Some(Timestamp(start_time.0 + age_max_us))
     }
 
-    /// Returns the earliest time that the message gives its original, if it is a resend.
+    /// Returns the earliest time that the message gives its first transmission.
     fn find_original_time(&self) -> Option<Timestamp> {
         let is_resend = self.message.is_flag_set(tag::POSS_RESEND)
             || self.message.is_flag_set(tag::POSS_DUP_FLAG);
-        let tags = is_resend.then_some([tag::ORIG_SENDING_TIME, tag::TRANSACT_TIME])?;
-        tags.into_iter()
-            .filter_map(|tag| self.message.get_time(tag))
-            .min()
+        let resend_tags = is_resend.then_some([tag::ORIG_SENDING_TIME, tag::TRANSACT_TIME]);
+        let tags = resend_tags.into_iter().flatten().chain([tag::SENDING_TIME]);
+        tags.filter_map(|tag| self.message.get_time(tag)).min()
     }
 
     fn build_tag(&self, account: &[u8], spare_bytes: usize) -> Result<ClientTag, Refusal> {

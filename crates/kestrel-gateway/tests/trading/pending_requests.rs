@@ -170,6 +170,22 @@ fn order_that_is_pending_at_the_close_trades_on_the_next_day_only_if_it_lasts_th
 }
 
 #[test]
+fn day_order_that_is_read_after_the_close_is_rejected() {
+    for (sending_time, expected) in [
+        ("2027-01-15T23:59:56Z", "150=8|103=4"),
+        ("2027-01-16T00:00:00Z", "150=0"),
+    ] {
+        let mut world = World::start();
+        world.set_wall_time(sending_time);
+        world.send_message("D 11=X|55=X|54=1|38=1|40=2|44=10");
+        let input = std::mem::take(&mut world.traders[ALPHA].output);
+        world.run_for(Duration::from_secs(4));
+        world.traders[ALPHA].output = input;
+        world.expect_message(expected);
+    }
+}
+
+#[test]
 fn resend_of_a_day_order_with_the_transact_time_of_an_earlier_day_is_rejected() {
     let mut world = World::start();
     world.set_wall_time(NEXT_DAY);

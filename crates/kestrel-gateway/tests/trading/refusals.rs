@@ -163,13 +163,17 @@ fn stalled_event_stream_is_announced_until_its_fills_are_reported() {
 }
 
 #[test]
-fn refused_gateway_without_its_state_sends_no_logout_with_a_used_number() {
+fn refused_gateway_without_its_state_sends_a_logout_only_to_a_trader_that_resets() {
     let mut world = start_with_orders();
     world.get_cluster().suspended_clients.insert(CLIENT);
     lose_directory(&mut world);
     assert!(!world.try_log_on(ALPHA, 0, false));
     assert!(!world.traders[ALPHA].is_connected);
     assert_eq!(world.traders[ALPHA].logout_text, None);
+
+    assert!(!world.try_log_on(ALPHA, 0, true));
+    let logout_text = world.traders[ALPHA].logout_text.clone().unwrap();
+    assert!(logout_text.contains("suspended"), "{logout_text}");
 
     world.get_cluster().reinstate_clients();
     world.run_for(RETRY_DURATION);

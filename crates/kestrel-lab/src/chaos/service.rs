@@ -79,7 +79,7 @@ pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
         &directory,
         &config,
         std::sync::Arc::new(|| {}),
-        |_| Ok(std::time::Duration::ZERO),
+        kestrel_gateway::SocketProbes::NONE,
     )?
     .run(|| None)?)
 }

@@ -55,7 +55,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         &directory,
         &config,
         Arc::new(place_thread),
-        crate::peer_silence::read_peer_silence,
+        crate::peer_silence::SOCKET_PROBES,
     )?;
     run_server(server, &path, &reload_flag)
 }

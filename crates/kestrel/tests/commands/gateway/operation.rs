@@ -1,13 +1,16 @@
 //! Reloads, readiness and metrics of the gateway and the relay.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::os::fd::AsRawFd;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use kestrel_config::find_free_ports;
 
 use super::socket_trader::SocketTrader;
 use super::{COMP_IDS, SELL, start_cluster, start_gateway, write_private_file, write_sessions};
-use crate::fixture::{Fixture, assert_contains, wait_until};
+use crate::fixture::{Fixture, Process, assert_contains, wait_until};
 
 /// Returns an empty response while nothing listens on `port`.
 fn send_http_request(port: u16, path: &str) -> String {
@@ -151,4 +154,119 @@ fn relay_is_ready_while_it_reaches_a_quorum() {
     (2..4).for_each(|id| fixture.stop_replica(id));
     wait_for_response(metrics_port, "/ready", 503, "connected to 2 replicas");
     wait_for_response(metrics_port, "/metrics", 200, "kestrel_relay_quorum_size 3");
+}
+
+fn log_on(port: u16, comp_id: &'static str, number: u64) -> SocketTrader {
+    let mut trader = SocketTrader::log_on(port, comp_id, number);
+    trader.expect_message("35=A");
+    trader
+}
+
+#[test]
+fn gateway_whose_standard_error_is_full_serves_its_traders() {
+    let (fixture, port) = start_cluster();
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    // SAFETY: `F_GETPIPE_SZ` takes no pointer.
+    let capacity = unsafe { libc::fcntl(writer.as_raw_fd(), libc::F_GETPIPE_SZ) };
+    writer.write_all(&vec![0; capacity as usize]).unwrap();
+    let mut command = fixture.create_command("gateway");
+    let _gateway = Process(command.stderr(writer).spawn().unwrap());
+    // The end of this connection is logged by the network thread.
+    wait_until("the gateway listens", || {
+        TcpStream::connect(("127.0.0.1", port)).is_ok()
+    });
+
+    log_on(port, "ALPHA", 1)
+        .send_message(&format!("D 11=a|{SELL}"))
+        .expect_message("150=0");
+}
+
+#[test]
+fn backlog_of_other_sessions_does_not_cancel_the_orders_of_an_idle_trader() {
+    const TRADER_COUNT: usize = 100;
+    const ORDER_COUNT: usize = 128;
+
+    let (fixture, port) = start_cluster();
+    let comp_ids = Vec::from_iter((0..TRADER_COUNT).map(|index| &*format!("T{index}").leak()));
+    let mut config = fixture.read_file("gateway.toml");
+    config = config.replacen("password", "cancel_on_disconnect = true\npassword", 1);
+    for (id, comp_id) in (10..).zip(&comp_ids) {
+        config += &format!("[[session]]\ncomp_id = '{comp_id}'\nid = {id}\npassword = 'secret'\n");
+    }
+    write_private_file(&fixture, "gateway.toml", &config);
+    let _gateway = start_gateway(&fixture, "gateway", port);
+    let mut idle_trader = log_on(port, "ALPHA", 1);
+    let mut traders = Vec::from_iter(comp_ids.iter().map(|comp_id| log_on(port, comp_id, 1)));
+    idle_trader
+        .send_message(&format!("D 11=a|{SELL}|59=1"))
+        .expect_message("150=0");
+
+    // At this rate the backlog lasts for about twice the 7 s of a session's lease.
+    fixture.run("firm set-quotas 0 log_bytes_per_second=32768 --firm 0");
+    for index in 0..ORDER_COUNT {
+        for trader in &mut traders {
+            trader.send_message(&format!("D 11={index}|{SELL}|59=1"));
+        }
+    }
+    for _ in 0..ORDER_COUNT {
+        traders[TRADER_COUNT - 1].expect_message("150=0");
+    }
+    idle_trader
+        .send_message("H 11=a|54=2")
+        .expect_message("150=I|39=0");
+}
+
+/// Blocks the writes of the process while the file `is-frozen` exists in its working directory.
+const FROZEN_DISK_SOURCE: &str = r#"
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
+    while (access("is-frozen", F_OK) == 0) usleep(10000);
+    return syscall(SYS_pwrite64, descriptor, bytes, length, offset);
+}
+"#;
+
+#[test]
+fn trader_is_logged_out_while_a_write_hangs_and_logs_on_after_it() {
+    let (fixture, port) = start_cluster();
+    write_private_file(&fixture, "frozen.c", FROZEN_DISK_SOURCE);
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "frozen.c", "-o", "frozen.so"]);
+    assert!(
+        compiler
+            .current_dir(fixture.get_root())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut command = fixture.create_command("gateway");
+    command.env("LD_PRELOAD", fixture.get_path("frozen.so"));
+    let _gateway = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    wait_until("the gateway listens", || {
+        TcpStream::connect(("127.0.0.1", port)).is_ok()
+    });
+    let mut trader = log_on(port, "ALPHA", 1);
+    trader
+        .send_message(&format!("D 11=a|{SELL}"))
+        .expect_message("150=0");
+
+    write_private_file(&fixture, "is-frozen", "");
+    trader.expect_message("35=5|34=3|58=The gateway's disk does not respond");
+    std::fs::remove_file(fixture.get_path("is-frozen")).unwrap();
+    let mut answer = Vec::new();
+    // The gateway closes new connections until its next check of the write.
+    wait_until("the gateway accepts a connection", || {
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        socket
+            .set_read_timeout(Some(Duration::from_secs(1)))
+            .unwrap();
+        socket
+            .read_to_end(&mut answer)
+            .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    });
+    let logon = SocketTrader::log_on(port, "ALPHA", trader.get_next_number()).read_answer();
+    assert_contains(&logon, "|35=A|");
+    assert!(!logon.contains("|34=3|"), "{logon}");
 }
