@@ -7,14 +7,15 @@
 **Cause.** Each view sent a whole window again, with copies for all replicas. Once the queue was longer than a term, every
 envelope arrived after its view.
 
-**Fix.** A second window survives view changes. It falls to an eighth when a view ends with envelopes older than 1 s, and grows
-with each faster completion. It also limits an envelope's size, and while it is small the client sends no copies.
+**Fix.** A second window survives view changes. It begins at 16 KiB, grows to the bytes that have completed without delay within one second,
+and falls to an eighth when a view ends with envelopes older than 1 s. It also limits an envelope's size, and while it is small after such a view the client
+sends no copies for proposals by reference.
 
-**Test.** `backlog_drains_over_an_uplink_whose_queue_outlasts_a_view`.
+**Test.** `backlog_drains_over_an_uplink_whose_queue_outlasts_a_view`, `first_burst_fits_one_view_of_a_slow_uplink`.
 
-**Cost.** After an outage of over 1 s, the window doubles per round trip from at least 4 KiB. The first burst must still drain:
-in one run, the 4,000 orders took 99 s and 2.5 MB.
+**Cost.** A client's first large burst, and the first after an outage of over 1 s, take up to about eight more round trips while the window doubles.
+`backlog_of_an_outage_is_sent_within_an_eighth_of_the_window` therefore opens that window first.
 
-**Open.** The client sends the first burst, with its copies, before it knows the link's rate
-(`known_issue_first_burst_fits_one_view_of_a_slow_uplink`). The requests are late, and none is lost. A small first window would
-cost every client's first burst several round trips, and was not built. A slow uplink of a relay was not tested.
+**Earlier attempt.** A window that began unlimited let the first burst out with its copies: 4,000 orders took 99 s and 2.5 MB. One that added every
+completion for ever would do the same after a long time of light traffic. Withholding the copies whenever the window is small turned them off for every
+client with little traffic, which a chaos run noticed. A slow uplink of a relay was not tested.

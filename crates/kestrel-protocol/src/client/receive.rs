@@ -349,7 +349,7 @@ impl Client {
         for entry in &sent.entries {
             match codec::decode_prefix(&mut outcomes) {
                 // A session waits for the chain of configurations, so that its labels are for the current firm key.
-                Ok(Outcome::Opened { .. })
+                Ok(Outcome::Opened { .. } | Outcome::Created { .. })
                     if self.reply_configuration_number
                         > self.cluster.get_configuration_number() =>
                 {
@@ -375,7 +375,7 @@ impl Client {
         if was_live {
             let size = sent.submission.envelope.get_size();
             self.uplink
-                .record_completion(size, now.saturating_sub(sent.sent_at));
+                .record_completion(now, size, now.saturating_sub(sent.sent_at));
             self.record_latency(now, now.saturating_sub(sent.sent_at));
             self.uses_backups =
                 !self.is_primary_connected() && (self.uses_backups || index == self.latest_probe);

@@ -1,7 +1,7 @@
 //! Limits the bytes in flight to what the client's uplink carries.
 //!
 //! An envelope that arrives after its view is dropped, and each new view sends everything again. So a queue that is longer
-//! than a primary's term would never drain.
+//! than a primary's term would never drain. The window therefore grows only to what has completed within one second.
 
 use std::time::Duration;
 
@@ -9,16 +9,24 @@ use std::time::Duration;
 const QUEUEING_DELAY_MAX: Duration = Duration::from_secs(1);
 const DECREASE_DIVISOR: usize = 8;
 const WINDOW_BYTES_MIN: usize = 4096;
+/// With a watched copy for six backups, it takes under 5 s at 200 kbit/s.
+const INITIAL_WINDOW_BYTES: usize = 16 << 10;
 
 pub(super) struct UplinkWindow {
     bytes: usize,
     bytes_max: usize,
+    /// The start of the current period of [`QUEUEING_DELAY_MAX`], and the bytes that have completed in it without delay.
+    period: (Duration, usize),
+    /// A view has ended behind a long queue, and no large envelope has shown a fast uplink since.
+    has_overflowed: bool,
 }
 
 impl UplinkWindow {
     pub fn new(bytes_max: usize) -> Self {
         Self {
-            bytes: usize::MAX,
+            bytes: INITIAL_WINDOW_BYTES,
+            period: (Duration::ZERO, 0),
+            has_overflowed: false,
             bytes_max,
         }
     }
@@ -28,19 +36,28 @@ impl UplinkWindow {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.bytes <= self.bytes_max / DECREASE_DIVISOR
+        self.has_overflowed && self.bytes <= self.bytes_max / DECREASE_DIVISOR
     }
 
     /// Handles the loss of `lost_bytes` in flight, the oldest of which were sent `age` ago.
     pub fn record_loss(&mut self, lost_bytes: usize, age: Duration) {
         if age > QUEUEING_DELAY_MAX {
             self.bytes = WINDOW_BYTES_MIN.max(self.bytes.min(lost_bytes) / DECREASE_DIVISOR);
+            self.period.1 = 0;
+            self.has_overflowed = true;
         }
     }
 
-    pub fn record_completion(&mut self, envelope_bytes: usize, latency: Duration) {
+    pub fn record_completion(&mut self, now: Duration, envelope_bytes: usize, latency: Duration) {
+        if now > self.period.0 + QUEUEING_DELAY_MAX {
+            self.period = (now, 0);
+        }
+        let is_fast = QUEUEING_DELAY_MAX * envelope_bytes as u32
+            > latency * (self.bytes_max / DECREASE_DIVISOR) as u32;
+        self.has_overflowed &= !(is_fast && envelope_bytes >= WINDOW_BYTES_MIN);
         if latency <= QUEUEING_DELAY_MAX {
-            self.bytes = self.bytes.saturating_add(envelope_bytes);
+            self.period.1 += envelope_bytes;
+            self.bytes = self.bytes.max(WINDOW_BYTES_MIN + self.period.1);
         }
     }
 }

@@ -136,6 +136,11 @@ fn backlog_of_an_outage_is_sent_within_an_eighth_of_the_window() {
             .open_session(*session, Acknowledgement::OnDelivery);
     }
     harness.settle();
+    // The uplink's window must not be the smaller one.
+    for session in sessions.iter().cycle().take(60_000) {
+        harness.submit_with(*session, RequestOptions::default());
+    }
+    harness.settle();
     for session in sessions.iter().cycle().take(60_000) {
         harness.submit_with(*session, RequestOptions::default());
     }
