@@ -1,12 +1,18 @@
-# A client without writable storage forgets an eviction (open)
+# A client without writable storage forgot an eviction
 
-**Found by** a model that tested evicted keys.
+**Found by.** A model that tested evicted keys.
 
-**Symptom.** A library client or a command that can write neither `configurations/` nor `$XDG_STATE_HOME` warns, and trusts
+**How it showed.** A library client or a command that could write neither `configurations/` nor `$XDG_STATE_HOME` warned, and trusted
 evicted keys again after its restart.
 
-**Why no fix is possible.** The restarted process has the same files as one that runs before the eviction. If only holders of the
-earlier configuration's keys answer, it also gets the same messages. So it must trust them in both cases or in neither. Neither
-means that no cancel or kill switch works from a full or read-only disk, even in a cluster that never evicts a key.
+**Cause.** The restarted process has the same files as one that runs before the eviction, and may get the same messages. It must trust those
+keys in both cases or in neither.
 
-**Test.** `known_issue_command_does_not_run_if_it_could_not_store_an_eviction`.
+**Fix.** Neither: a client that may write to neither directory does not start. A full disk passes that check, so that it blocks no cancel.
+If it then refuses a configuration, an empty file records the number and the digest in its name, and a later client starts only once it has
+fetched that configuration.
+
+**Test.** `command_does_not_run_if_it_could_not_store_an_eviction`, `command_does_not_trust_keys_whose_eviction_a_full_disk_has_refused`.
+
+**Cost.** A host with only read-only storage needs `$XDG_STATE_HOME`. A disk that cannot even take an empty file at the time of a change
+still gets only a warning.

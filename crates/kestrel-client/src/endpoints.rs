@@ -11,6 +11,9 @@ use kestrel_protocol::crypto::{PublicKey, Signer};
 use kestrel_protocol::ids::ClientId;
 use kestrel_transport::{ConfigurationSource, RemoteAddress, Target, update_replica_addresses};
 
+/// Longest time for one exchange while a client fetches a configuration before its start.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The identity of a cluster, and the addresses of its replicas and relays.
 #[derive(Clone)]
 pub struct Endpoints {
@@ -22,7 +25,8 @@ pub struct Endpoints {
     pub relays: Vec<Address>,
     /// Indexed by firm. A client prefers the relays of its own firm to direct links, and uses no other firm's.
     pub firm_relays: Vec<Vec<Address>>,
-    /// Where the client stores each change of members. Without it, a later process begins with the members of `cluster`.
+    /// Where the client stores each change of members. It does not start unless it may write there. Without it,
+    /// a later process begins with the members of `cluster`.
     pub configuration_files: Option<ConfigurationFiles>,
 }
 
@@ -67,6 +71,26 @@ impl Endpoints {
         }
     }
 
+    /// Fails unless the client knows every eviction that an earlier process has learned, and can store a later one.
+    fn check_configuration_files(&self) -> io::Result<()> {
+        let Some(files) = &self.configuration_files else {
+            return Ok(());
+        };
+        files.check_permissions().map_err(io::Error::other)?;
+        if files.find_missing_configuration(&self.cluster).is_some() {
+            let relays = self.relays.iter().chain(self.firm_relays.iter().flatten());
+            let relays = Vec::from_iter(relays.cloned().map(RemoteAddress::from));
+            self.to_source().fetch_chain(&relays, FETCH_TIMEOUT);
+        }
+        match files.find_missing_configuration(&self.cluster) {
+            Some(path) => Err(io::Error::other(format!(
+                "{} names a change of members that could not be stored, and no replica or relay serves it",
+                path.display()
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Waits until enough host names have been looked up for a route to a quorum. The other lookups continue.
     pub(crate) fn resolve(self) -> io::Result<ResolvedEndpoints> {
         let (expected_count, actual_count) =
@@ -76,6 +100,7 @@ impl Endpoints {
                 "expected {expected_count} replica addresses, found {actual_count}"
             )));
         }
+        self.check_configuration_files()?;
         let convert = |addresses: Vec<Address>| {
             addresses
                 .into_iter()

@@ -17,6 +17,8 @@ use kestrel_protocol::membership::{
     Membership,
 };
 
+use rustix::fs::Access;
+
 use crate::address::Address;
 use crate::directory::ClusterDirectory;
 use crate::error::ConfigError;
@@ -50,6 +52,20 @@ fn find_user_directory() -> Option<PathBuf> {
 fn format_file_name(cluster: &Cluster, number: u64) -> String {
     let id = hex::encode(&cluster.id.0[..NAME_ID_BYTES]);
     format!("{id}-{number}.configuration")
+}
+
+/// Returns the name of the empty file that stands for a configuration whose own file could not be written.
+fn format_marker_name(cluster: &Cluster, membership: &Membership) -> String {
+    let digest = hex::encode(membership.to_vote().membership_digest.0);
+    format!("{}-{digest}", format_file_name(cluster, membership.number))
+}
+
+/// Returns whether this process may create files in `directory`, or create it. It changes nothing.
+fn is_writable(directory: &Path) -> bool {
+    let existing = (directory.ancestors()).find(|path| path.symlink_metadata().is_ok());
+    // The trailing component makes the check fail for anything but a directory.
+    let path = existing.unwrap_or(Path::new(".")).join(".");
+    rustix::fs::access(path, Access::WRITE_OK | Access::EXEC_OK).is_ok()
 }
 
 impl ConfigurationFiles {
@@ -104,10 +120,45 @@ impl ConfigurationFiles {
             let number = proof.membership.number;
             if !self.get_path(cluster, number).exists() {
                 let content = [FILE_PREFIX, &codec::encode(&proof)].concat();
-                self.store_file(&format_file_name(cluster, number), &content)?;
+                // A full disk usually still takes an empty file.
+                self.store_file(&format_file_name(cluster, number), &content)
+                    .inspect_err(|_| {
+                        _ = self.store_file(&format_marker_name(cluster, &proof.membership), &[])
+                    })?;
             }
         }
         Ok(())
+    }
+
+    fn iter_directories(&self) -> impl Iterator<Item = &PathBuf> {
+        std::iter::once(&self.directory).chain(&self.user_directory)
+    }
+
+    /// Returns the marker of a configuration that an earlier process could not store, and that `cluster` lacks.
+    pub fn find_missing_configuration(&self, cluster: &Cluster) -> Option<PathBuf> {
+        let id_prefix = format!("{}-", hex::encode(&cluster.id.0[..NAME_ID_BYTES]));
+        let is_missing = |name: &str| {
+            let (number, _) = name
+                .strip_prefix(&id_prefix)?
+                .split_once(".configuration-")?;
+            let known = cluster.get_membership(number.parse().ok()?);
+            Some(known.is_none_or(|known| format_marker_name(cluster, &known) != name))
+        };
+        let listings = self.iter_directories().flat_map(fs::read_dir);
+        let mut entries = listings.flatten().flatten();
+        let entry =
+            entries.find(|entry| entry.file_name().to_str().and_then(is_missing) == Some(true));
+        entry.map(|entry| entry.path())
+    }
+
+    /// Like [`Self::check_write_access`], but it writes nothing, so a full disk passes.
+    pub fn check_permissions(&self) -> Result<(), ConfigError> {
+        let reason = "a restart would trust evicted keys; make it or $XDG_STATE_HOME writable";
+        (self
+            .iter_directories()
+            .any(|directory| is_writable(directory)))
+        .then_some(())
+        .ok_or_else(|| ConfigError::from_reason(&self.directory, reason))
     }
 
     /// Fails if [`Self::store_chain`] could not write a file, so that a restart would trust evicted keys again.

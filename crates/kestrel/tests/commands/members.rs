@@ -261,6 +261,36 @@ fn client_that_cannot_write_beside_its_cluster_file_remembers_an_eviction() {
 }
 
 #[test]
+fn command_does_not_trust_keys_whose_eviction_a_full_disk_has_refused() {
+    let mut venue = Venue::new(Fixture::create_cluster(4).start());
+    venue.copy_cluster_file("trader");
+    let clients = venue.fixture.get_path("clients");
+    std::os::unix::fs::symlink(clients, venue.fixture.get_path("trader/clients")).unwrap();
+    venue.replace_member(3, &find_free_address());
+    // Like a full disk, this limit allows only empty files.
+    let read_market = |fixture: &Fixture| {
+        let script = "trap '' XFSZ; ulimit -f 0; exec \"$0\" market --timeout 30 --dir \"$1\"";
+        let mut command = std::process::Command::new("sh");
+        command
+            .args(["-c", script, crate::fixture::PROGRAM])
+            .arg(fixture.get_path("trader"));
+        command
+            .env("XDG_STATE_HOME", fixture.get_path("state"))
+            .output()
+            .unwrap()
+    };
+    for _ in 0..2 {
+        assert!(read_market(&venue.fixture).status.success());
+    }
+
+    venue.joined_replicas.clear();
+    (0..3).for_each(|id| venue.fixture.stop_replica(id));
+
+    let error = String::from_utf8(read_market(&venue.fixture).stderr).unwrap();
+    assert_contains(&error, "names a change of members that could not be stored");
+}
+
+#[test]
 fn relay_and_gateway_do_not_start_if_they_could_not_store_an_eviction() {
     let fixture = Fixture::create_cluster(4);
     std::os::unix::fs::symlink("missing/directory", fixture.get_path("configurations")).unwrap();
