@@ -204,7 +204,14 @@ impl Relay {
             .get_mut(&token)
             .expect("closing a link removes its token");
         let frame_count = match (message, upstream.reply_header) {
-            (FromReplica::AttachAnswer { attach, result }, _) => {
+            (
+                FromReplica::AttachAnswer {
+                    attach,
+                    result,
+                    is_revoked,
+                },
+                _,
+            ) => {
                 if downstream.pending_attaches[replica.to_index()]
                     .take_if(|pending| pending == attach)
                     .is_none()
@@ -213,9 +220,12 @@ impl Relay {
                 }
                 if result.is_ok() {
                     downstream.attached.insert(replica);
+                    if !is_revoked {
+                        downstream.authenticators.insert(replica);
+                    }
                 }
                 // Up to `f` replicas can accept a link without a key.
-                if downstream.attached.get_count() > self.cluster.get_fault_limit()
+                if downstream.authenticators.get_count() > self.cluster.get_fault_limit()
                     && downstream.anonymous_since.take().is_some()
                 {
                     downstream

@@ -43,6 +43,8 @@ pub struct Downstream {
     pub pending_attaches: Vec<Option<Attach>>,
     /// The replicas that have accepted the client on this link.
     pub attached: ReplicaSet,
+    /// The replicas that have ever accepted it on this link with a key that was not revoked.
+    pub authenticators: ReplicaSet,
     /// The digests of the latest unanswered envelopes, oldest first, each with the number of its bundle.
     submissions: VecDeque<(Digest, u64)>,
     /// The bundle of the latest answered envelope, until [`Self::take_answered_bundle`].
@@ -62,6 +64,7 @@ impl Downstream {
             anonymous_since: Some(now),
             pending_attaches: vec![None; cluster.get_replica_count()],
             attached: ReplicaSet::default(),
+            authenticators: ReplicaSet::default(),
             submissions: VecDeque::new(),
             answered_bundle: None,
 

@@ -53,6 +53,7 @@ fn answer_attaches(link: &mut Link, header: ReplyHeader) -> bool {
             _ = link.queue_message(&FromReplica::AttachAnswer {
                 attach,
                 result: Ok(()),
+                is_revoked: false,
             });
             _ = link.queue_message(&FromReplica::ReplyHeader(header));
             has_attach = true;
@@ -124,6 +125,7 @@ pub fn start_refusing_replica(
         _ = link.queue_message(&FromReplica::AttachAnswer {
             attach,
             result: Err(AttachError::TooManyLinks),
+            is_revoked: false,
         });
         refusal_count.fetch_add(1, Ordering::Relaxed);
     })

@@ -19,9 +19,10 @@ use kestrel_client::{
     Acknowledgement, Client, ClientId, Command, DepthError, DepthFeed, Driver, Endpoints, Event,
     Options, RequestOptions, SessionId, Start, Subscriptions, Topic, Tuning,
 };
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{Mac, SecretKey};
+use kestrel_protocol::crypto::{Mac, SecretKey, Signer};
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::client::{Attach, AttachError, FromReplica, RouteId, ToReplica};
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
@@ -301,6 +302,7 @@ fn link_without_the_clients_key_receives_none_of_its_messages() {
     let refusal = codec::encode(&FromReplica::AttachAnswer {
         attach,
         result: Err(AttachError::UnknownClient),
+        is_revoked: false,
     });
 
     // Each round's refusals follow whatever the relay has queued during the trades before it.
@@ -418,4 +420,93 @@ async fn depth_feed_does_not_wait_for_its_snapshot_beyond_the_request_timeout() 
             .await
             .is_ok()
     );
+}
+
+/// Returns a link to `relay` on which every replica has accepted client 0, and whether they all know it as revoked.
+fn attach_through_relay(fixture: &Fixture, relay: SocketAddr) -> (BlockingLink, bool) {
+    let (cluster, deadline) = (&fixture.config.cluster, Instant::now() + TIMEOUT);
+    let mut link =
+        BlockingLink::connect(relay.into(), Target::DevelopmentRelay, cluster.id, deadline)
+            .unwrap();
+    let mut revocations = Vec::new();
+    while revocations.len() < REPLICA_COUNT.into() {
+        match codec::decode(&link.receive_frame(deadline).unwrap()).unwrap() {
+            FromRelay::Connected { replica, link_id } => {
+                let replica_key = cluster.genesis.members[replica.to_index()].replica_key;
+                let secret = load_key(fixture)
+                    .derive_shared_secret(&replica_key)
+                    .unwrap();
+                let mac_key = cluster.derive_mac_key(&secret, ClientId(0), replica);
+                let attach = Attach::new(ClientId(0), RouteId::Relay(0), &mac_key, &link_id);
+                let forward = ToRelay::Forward {
+                    recipients: ReplicaSet::from_replica(replica),
+                    frame: &codec::encode(&ToReplica::Attach(attach)),
+                };
+                link.queue_frame(&codec::encode(&forward)).unwrap();
+            }
+            FromRelay::Deliver { frame, .. } => {
+                if let Ok(FromReplica::AttachAnswer {
+                    result, is_revoked, ..
+                }) = codec::decode(frame)
+                {
+                    assert_eq!(result, Ok(()));
+                    revocations.push(is_revoked);
+                }
+            }
+            _ => {}
+        }
+    }
+    (link, !revocations.contains(&false))
+}
+
+#[tokio::test]
+async fn link_of_a_revoked_key_is_evicted_like_an_anonymous_one() {
+    kestrel_transport::raise_descriptor_limit().unwrap();
+    let fixture = Fixture::start(|_| {});
+    let relay = start_relay(&fixture, None);
+    let firm = ReplicaId(0);
+    let key = Arc::new(
+        fixture
+            .directory
+            .load_firm_key(&fixture.config, firm)
+            .unwrap(),
+    );
+    let client = Client::connect(
+        create_endpoints(&fixture, &[]),
+        ClientId::from_firm(firm),
+        key,
+        Options::default(),
+    )
+    .unwrap();
+    let session = client
+        .open_session(SESSION, Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    session
+        .execute(&AdminOperation::RevokeClient {
+            client: ClientId(0),
+        })
+        .await
+        .unwrap();
+    fixture::wait_until("the revocation is final", || {
+        attach_through_relay(&fixture, relay.address).1
+    });
+    let (mut link, _) = attach_through_relay(&fixture, relay.address);
+
+    // A relay keeps 1,024 anonymous connections.
+    let connect = |_| {
+        let deadline = Instant::now() + TIMEOUT;
+        BlockingLink::connect(
+            relay.address.into(),
+            Target::DevelopmentRelay,
+            fixture.config.cluster.id,
+            deadline,
+        )
+        .unwrap()
+    };
+    let _later_links = Vec::from_iter((0..1100).map(connect));
+
+    let deadline = Instant::now() + TIMEOUT;
+    while link.receive_frame(deadline).is_ok() {}
+    assert!(Instant::now() < deadline, "the relay has kept the link");
 }

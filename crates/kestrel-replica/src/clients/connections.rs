@@ -191,8 +191,8 @@ impl Connections {
         self.metrics.client_links.dec();
     }
 
-    /// Attaches a client if `attach` proves that it holds its key and the limits allow it.
-    pub fn attach(&mut self, token: Token, attach: Attach) -> Result<(), AttachError> {
+    /// Attaches a client if `attach` proves that it holds its key and the limits allow it. Returns its status.
+    pub fn attach(&mut self, token: Token, attach: Attach) -> Result<ClientStatus, AttachError> {
         self.close_replaced_client(attach.client);
         let connection = self
             .links
@@ -202,7 +202,7 @@ impl Connections {
         let entry = entry.filter(|entry| attach.is_valid(&entry.mac_key, connection.link.get_id()));
         let ClientEntry { profile, mac_key } = entry.ok_or(AttachError::UnknownClient)?;
         if connection.clients.contains(&attach.client) {
-            return Ok(());
+            return Ok(profile.status);
         }
 
         let create_client = || AttachedClient {
@@ -228,7 +228,7 @@ impl Connections {
                 .link
                 .mark_authenticated(ConnectionOwner::Firm(profile.firm));
         }
-        Ok(())
+        Ok(profile.status)
     }
 
     /// Closes the links of `client` if its key has been replaced. A relay would otherwise keep routing the client's
