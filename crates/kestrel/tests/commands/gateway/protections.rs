@@ -123,3 +123,34 @@ fn orders_are_canceled_when_the_connection_ends_and_when_the_gateway_dies() {
     drop(gateway);
     wait_for_empty_book();
 }
+
+#[test]
+fn order_of_a_vanished_trader_is_canceled_although_a_report_is_unacknowledged() {
+    /// Over three times the gateway's limit, and far below the kernel's 15 minutes.
+    const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(90);
+    let (fixture, port) = start_cluster();
+    configure_session(&fixture, "cancel_on_disconnect = true");
+    let _gateway = start_gateway(&fixture, "gateway", port);
+    let mut trader = log_on(port, "ALPHA");
+    trader
+        .send_message(&format!("D 11=a|{SELL}"))
+        .expect_message("150=0");
+
+    trader.drop_incoming_packets();
+    fixture.run("order buy KES 1 --price 1000 --client 1");
+
+    let deadline = std::time::Instant::now() + CANCELLATION_TIMEOUT;
+    let has_order = || {
+        !fixture
+            .run("book KES --client 1")
+            .contains("No resting orders")
+    };
+    assert!(has_order());
+    while has_order() {
+        assert!(
+            std::time::Instant::now() < deadline,
+            "the order still rests"
+        );
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}

@@ -42,6 +42,14 @@ impl SocketTrader {
         trader
     }
 
+    /// Makes the kernel drop every packet for this socket, as if its host had vanished.
+    pub fn drop_incoming_packets(&self) {
+        let filter = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+        socket2::SockRef::from(&self.socket)
+            .attach_filter(&[filter])
+            .unwrap();
+    }
+
     pub fn get_next_number(&self) -> u64 {
         self.next_number
     }
