@@ -1,12 +1,15 @@
-# A session that was closed before a recovery is reported as lost
+# A session that was closed before a recovery was reported as lost
 
 **Found by.** A model that checked the fixes of recovery.
 
 **How it showed.** Another process closed it, a salvage lost nothing, and its first process got `HistoryLost`.
 
-**Cause.** The state keeps nothing of a closed session, so it cannot tell one from a lost one.
+**Cause.** The state kept nothing of a closed session, so it could not tell one from a lost one.
 
-**Fix.** None. Comparing with the client's closed epoch at the recovery was considered and not tried. The error is the safe
-one: it asks for a reconciliation.
+**Fix.** A recovery records each client's highest closed epoch. The lost history can only have begun a session above it, or raised the epoch
+of a surviving one. Any other missing session since the previous recovery was closed, and so was any of the client's last 256 closings.
 
-**Test.** `known_issue_session_that_was_closed_before_a_recovery_is_reported_as_lost`.
+**Test.** `session_that_was_closed_before_a_recovery_is_reported_as_closed`.
+
+**Limit.** A process that sends nothing across two recoveries and 256 later closings of its key gets `HistoryLost`, which asks for a
+reconciliation. An exact answer needs a record of every closed session.

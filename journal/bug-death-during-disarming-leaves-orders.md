@@ -4,12 +4,15 @@
 
 **How it showed.** Behind a backlog from before the arming, over 700 orders rested 15 s after the kill.
 
-**Cause.** The cancellation after 1 s also ended the lease.
+**Cause.** The cancellation after 1 s also ended the lease, and those orders lacked `needs_lease`.
 
-**Fix.** The client arms the lease again with its next request, while requests from before the arming are pending. The two requests are not atomic.
+**Fix.** One request, `BeginLeaseEnding`, cancels the orders and makes the book refuse all new ones of the session. The client ends that
+state once the earlier requests have completed, and holds the later ones back until then. If it dies, the state lapses like a lease. An
+arming also sets `needs_lease` in the orders that have not been sent.
 
-**Test.** `canceling_ending_behind_unprotected_requests_keeps_the_lease_and_refuses_orders`.
+**Test.** `order_in_flight_is_refused_if_its_process_dies_within_a_canceling_ending`,
+`canceling_ending_refuses_orders_from_before_the_arming_and_keeps_a_later_one`, `arming_protects_the_orders_that_wait_for_the_window`.
 
-**Open.** If the process dies between them, an order from before the arming that executes later rests without a lease.
-`known_issue_order_in_flight_rests_if_its_process_dies_within_a_canceling_disarming` replays those requests against the book.
-It does not run the client, which has no hook between the two requests, so a fix must change its sequence too.
+**Cost.** After such a death, a process that does not arm the session has its orders refused until the lapse.
+
+**Earlier attempt.** Arming the lease again with a second request left a gap between the two.

@@ -6,9 +6,8 @@
 
 **Cause.** Each lookup opened and closed a session, which raises the epoch that a new session must name.
 
-**Fix.** The reader session stays open while it is in use. Accepting a range of epochs would let an `Open` be
-replayed.
+**Fix.** Lookups use [no session](bug-readers-of-clients-fill-quota.md). An application's own closings [no longer have the effect](bug-closings-starve-opening.md) either.
 
 **Test.** `label_lookups_close_no_session`.
 
-**Cost.** The reader counts against the quota of sessions, and an application's own closings [still have the effect](bug-closings-starve-opening.md).
+**Earlier attempt.** A reader session that stayed open counted against the quota of sessions.

@@ -6,6 +6,6 @@
 
 **Cause.** Only explicit sessions used the reader, although an unreceived result holds the window too.
 
-**Fix.** In both modes, pages move to the reader once a sixteenth of the window is held.
+**Fix.** In both modes, the pages after the first use [no session](bug-readers-of-clients-fill-quota.md).
 
 **Test.** `listing_finishes_behind_an_unreceived_result`.

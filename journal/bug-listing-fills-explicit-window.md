@@ -6,9 +6,9 @@
 
 **Cause.** Nothing acknowledged the results of the library's own requests.
 
-**Fix.** The library acknowledges them once all earlier results are. Paged reads of an explicit session use its reader session, so
+**Fix.** The library acknowledges them once all earlier results are. The pages after the first use [no session](bug-readers-of-clients-fill-quota.md), so
 one unacknowledged result does not stop them.
 
 **Test.** `reads_do_not_fill_the_window_of_an_explicit_session`.
 
-**Cost.** One more session and round trip for such reads.
+**Cost.** One more round trip for a client's first such read.

@@ -6,8 +6,8 @@
 
 **Cause.** The session of the reads stays open.
 
-**Fix.** A command whose session is refused closes that one, and tries again.
+**Fix.** Reads use [no session](bug-readers-of-clients-fill-quota.md).
 
-**Test.** `session_of_reads_closes_for_an_order_at_a_full_quota`.
+**Test.** `reads_take_no_session_of_the_quota`.
 
-**Cost.** Until then, it counts against the quotas, also for other programs.
+**Earlier attempt.** A command whose session was refused closed that of the reads, which did not help other programs.

@@ -6,9 +6,8 @@
 
 **Cause.** An earlier fix kept one reader open for each session.
 
-**Fix.** A `Client` has one reader. It closes after 5 to 10 s without a request, or when a limit refuses another session of that
-`Client`.
+**Fix.** Reads use [no session](bug-readers-of-clients-fill-quota.md).
 
-**Test.** `label_lookups_share_one_session_which_closes_for_an_opening`, `idle_reader_frees_its_session_for_another_process`.
+**Test.** `label_lookups_and_leases_take_no_session_of_the_quota`.
 
-**Cost.** A process that is killed within 10 s of such a read leaves one session, until its id is used again.
+**Earlier attempt.** One reader for each `Client`, which closed when it was idle, still filled a tight quota.

@@ -1,12 +1,16 @@
-# The readers of restarted clients fill the quota
+# The readers of restarted clients filled the quota
 
-**Found by** a model that checked a record of requests.
+**Found by.** A model that checked a record of requests.
 
-**Symptom.** Six clients of one key restarted under a quota of 10, and two had their first order rejected.
+**How it showed.** Six clients of one key restarted under a quota of 10, and two had their first order rejected.
 
-**Cause.** Each kept its reader for up to 10 s after it had listed its orders.
+**Cause.** Each kept a session for its reads for up to 10 s after it had listed its orders.
 
-**Open.** Closing the reader right after that listing fixed it, and was undone: each closing raises the key's epoch floor, so a model that
-checked the fix saw 8 to 10 of 10 openings of a 20 ms more distant `Client` fail. That is worse, and needs no tight quota.
+**Fix.** Reads use the space `Read`, for which the replicas store nothing. The idle timer, the closing for another session and the fallback
+to the own session are gone.
 
-**Test.** `known_issue_readers_of_resumed_sessions_fill_a_tight_quota`.
+**Test.** `resumed_sessions_with_labels_fit_a_tight_quota`, `label_lookups_and_leases_take_no_session_of_the_quota`,
+`read_space_executes_only_reads_and_stores_nothing`.
+
+**Failed attempt.** Closing that session right after the listing raised the key's epoch floor each time, and 8 to 10 of 10 openings of a 20
+ms more distant `Client` failed.

@@ -1,14 +1,14 @@
-# Reads behind a note fill the default session's window
+# Reads behind a note filled the default session's window
 
-**Found by** a model that checked a record of requests.
+**Found by.** A model that checked a record of requests.
 
-**Symptom.** At a full `sessions` quota, a long `order list` timed out, and later reads failed without naming a remedy.
+**How it showed.** At a full `sessions` quota, a long `order list` timed out, and later reads failed until `order resume`.
 
-**Cause.** Acknowledgements are cumulative, so no page can be acknowledged without the note.
+**Cause.** The reading commands fell back to the default session, which also shut out its user. Acknowledgements are cumulative, so no page
+could be acknowledged without the note.
 
-**Fix.** Reads stop at half of the window, with an error that names `order resume`.
+**Fix.** The reading commands and the check of symbols [use no session](bug-readers-of-clients-fill-quota.md).
 
-**Test.** `reads_behind_a_note_leave_half_of_the_window`.
+**Test.** `reads_continue_behind_notes_at_a_full_quota`.
 
-**Open.** The reads still fail until then (`known_issue_reads_continue_behind_notes_at_a_full_quota`). To continue, they would need
-another session, or lose the note.
+**Earlier attempt.** Stopping the reads at half of the window kept room for orders, but the reads still failed.

@@ -6,6 +6,6 @@
 
 **Cause.** Another process had opened and closed the reader, and the listing passed that failure on.
 
-**Fix.** A page whose reader has ended is repeated in a new one.
+**Fix.** Reads use [no session](bug-readers-of-clients-fill-quota.md), so no other process can end them. Before that, such a page was repeated in a new reader.
 
 **Test.** `listing_succeeds_after_another_process_has_used_the_reader`.

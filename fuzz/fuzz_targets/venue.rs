@@ -185,7 +185,7 @@ fn encode_administration() -> Vec<Vec<u8>> {
 fn sign_envelope<'a>(client: ClientId, actions: impl Iterator<Item = Action<'a>>) -> Envelope {
     let encode_request = |(number, action)| {
         codec::encode(&Request {
-            session: SESSION,
+            session: SESSION.into(),
             epoch: Epoch(1),
             number: RequestNumber(number),
             acknowledged_through: RequestNumber(0),

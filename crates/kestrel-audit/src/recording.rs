@@ -131,7 +131,7 @@ pub(crate) fn take_request<'a>(
 ) -> Option<Request<'a>> {
     let mut remainder = *body;
     let request: Request<'_> = codec::decode_prefix(&mut remainder).ok()?;
-    (request.action.get_first_rules_version() <= rules_version).then(|| {
+    (request.get_first_rules_version() <= rules_version).then(|| {
         *body = remainder;
         request
     })
@@ -177,7 +177,7 @@ impl Recording {
                     visit(ExecutedRequest {
                         envelope_index,
                         client: envelope.get_client(),
-                        session: request.session,
+                        session: request.session.id,
                         position,
                         operation,
                         result,

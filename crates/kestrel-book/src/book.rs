@@ -12,6 +12,7 @@ use kestrel_protocol::state_machine::{
 use crate::encoding::{decode_operation, encode_event, encode_order_result, encode_update};
 use crate::market::SymbolSet;
 use crate::prefetch::{Chains, PreparedOperation};
+use crate::roles::Access;
 use crate::store::{Owner, Store};
 use crate::tagged::TaggedCall;
 use crate::undo::UndoLog;
@@ -456,19 +457,28 @@ impl StateMachine for Book {
     fn is_cancellation(operation: &[u8], rules_version: RulesVersion) -> bool {
         let request = Request::decode(operation, rules_version);
         let is_protection = matches!(&request, Some(Request::Extended(extended)) if matches!(
-            **extended,
-            ExtendedOperation::Market(
-                MarketOperation::RenewSessionLease { .. }
-                    | MarketOperation::ArmSessionLease { .. }
-                    | MarketOperation::ExtendSessionLease { .. }
-                    | MarketOperation::EndSessionLease { .. }
-                    | MarketOperation::SetKillSwitch { is_engaged: true, .. }
-            )
-        ));
+                   **extended,
+                   ExtendedOperation::Market(
+                       MarketOperation::RenewSessionLease { .. }
+                           | MarketOperation::ArmSessionLease { .. }
+        | MarketOperation::BeginLeaseEnding { .. }
+                           | MarketOperation::ExtendSessionLease { .. }
+                           | MarketOperation::EndSessionLease { .. }
+                           | MarketOperation::SetKillSwitch { is_engaged: true, .. }
+                   )
+               ));
         matches!(
             request.and_then(|request| request.get_operation()),
             Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
         ) || is_protection
+    }
+
+    fn is_read(operation: &[u8], rules_version: RulesVersion) -> bool {
+        let access = Request::decode(operation, rules_version).map(|request| match request {
+            Request::Basic(operation) => Access::from(&operation),
+            Request::Extended(operation) => Access::from(&*operation),
+        });
+        matches!(access, Some(Access::Read))
     }
 
     fn create(configuration: &[u8], mode: Mode) -> Result<Self, DecodeError> {

@@ -147,6 +147,7 @@ impl ExtendedOperation {
             | Self::Market(
                 MarketOperation::ExtendSessionLease { .. }
                 | MarketOperation::ArmSessionLease { .. }
+                | MarketOperation::BeginLeaseEnding { .. }
                 | MarketOperation::ChangeRules(_),
             ) => RulesVersion::V4,
             Self::TransferOrder { .. } | Self::SetSessionName { .. } => RulesVersion::V3,

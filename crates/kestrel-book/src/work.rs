@@ -144,6 +144,10 @@ impl Book {
             MarketOperation::EndSessionLease {
                 session,
                 cancels_orders,
+            }
+            | MarketOperation::BeginLeaseEnding {
+                session,
+                cancels_orders,
             } if !cancels_orders
                 || self
                     .find_first_order((context.client, Some(session)))

@@ -10,9 +10,10 @@ use foldhash::HashMap;
 use kestrel_protocol::client::{
     Acknowledgement, ClientEnvironment, Command, Event, ReplicaSet, RequestOptions, SubmitError,
 };
-use kestrel_protocol::ids::{ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::ids::{ReplicaId, RequestNumber};
 use kestrel_protocol::message::client::{Overload, ToReplica};
 use kestrel_protocol::request::OPERATION_BYTES_MAX;
+use kestrel_protocol::session_key::{SessionKey, SessionSpace};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::decryption::decrypt_response;
@@ -33,9 +34,14 @@ pub enum Task {
     Open(Arc<SharedSession>),
     Abandon(Arc<SharedSession>),
     Close(Arc<SharedSession>),
-    Prioritize(SessionId),
+    /// Opens this session of `SessionSpace::Continuation` for the application's session.
+    Continue(Arc<SharedSession>, Arc<SharedSession>),
     /// Applies the function to the unsent requests from this number on.
-    Rewrite(SessionId, RequestNumber, fn(&mut [u8], &mut RequestOptions)),
+    Rewrite(
+        SessionKey,
+        RequestNumber,
+        fn(&mut [u8], &mut RequestOptions),
+    ),
     /// The range indexes `Queue::operations`.
     Submit(Arc<SharedSession>, Range<usize>, RequestOptions),
     Void(Arc<SharedSession>, RequestNumber),
@@ -62,8 +68,8 @@ pub struct Mailbox {
     backlog_max: usize,
     pub attached_count: AtomicUsize,
     pub is_key_refused: AtomicBool,
-    /// The unfinished mass cancels of all sessions.
-    pub mass_cancel_count: watch::Sender<usize>,
+    /// The tasks for which a closing client waits.
+    pub task_count: watch::Sender<usize>,
     /// The primary's latest refusal, and when it was last seen without a later completion.
     refusal: Mutex<Option<(Overload, Instant)>>,
 }
@@ -78,7 +84,7 @@ impl Mailbox {
             backlog_max,
             attached_count: 0.into(),
             is_key_refused: false.into(),
-            mass_cancel_count: watch::Sender::new(0),
+            task_count: watch::Sender::new(0),
             refusal: Mutex::default(),
         }
     }
@@ -171,6 +177,22 @@ impl Mailbox {
     }
 }
 
+/// Counts toward [`Mailbox::task_count`] until it is dropped.
+pub struct TaskGuard(Arc<Mailbox>);
+
+impl TaskGuard {
+    pub fn new(mailbox: &Arc<Mailbox>) -> Self {
+        mailbox.task_count.send_modify(|count| *count += 1);
+        Self(mailbox.clone())
+    }
+}
+
+impl Drop for TaskGuard {
+    fn drop(&mut self) {
+        self.0.task_count.send_modify(|count| *count -= 1);
+    }
+}
+
 struct NoEffects;
 
 impl ClientEnvironment for NoEffects {
@@ -198,16 +220,16 @@ struct Confirmation {
 /// Turns the state machine's events into results.
 struct Dispatcher {
     mailbox: Arc<Mailbox>,
-    sessions: HashMap<SessionId, Arc<SharedSession>>,
-    recovered: HashMap<SessionId, Vec<Response>>,
+    sessions: HashMap<SessionKey, Arc<SharedSession>>,
+    recovered: HashMap<SessionKey, Vec<Response>>,
     stream_subscribers: Vec<mpsc::Sender<(ReplicaId, Bytes)>>,
     /// Acknowledgements of results that the application had discarded before they arrived.
-    acknowledgements: Vec<(SessionId, RequestNumber)>,
+    acknowledgements: Vec<(SessionKey, RequestNumber)>,
     confirmations: Vec<Confirmation>,
 }
 
 impl Dispatcher {
-    fn handle_event(&mut self, event: Event<'_>) {
+    fn handle_event(&mut self, space: SessionSpace, event: Event<'_>) {
         match event {
             Event::Recovered {
                 session,
@@ -215,7 +237,7 @@ impl Dispatcher {
                 outcome,
             } => {
                 self.recovered
-                    .entry(session)
+                    .entry(space.to_key(session))
                     .or_default()
                     .push(decrypt_response(
                         &self.mailbox.labels,
@@ -227,6 +249,7 @@ impl Dispatcher {
                 next_number,
                 ..
             } => {
+                let session = space.to_key(session);
                 let recovered = self.recovered.remove(&session).unwrap_or_default();
                 self.sessions[&session]
                     .lock_results()
@@ -242,13 +265,13 @@ impl Dispatcher {
                     ..Response::from_outcome(completion.number, completion.outcome)
                 };
                 let response = decrypt_response(&self.mailbox.labels, response);
-                let session = &self.sessions[&completion.session];
+                let session = &self.sessions[&space.to_key(completion.session)];
                 let mut results = session.lock_results();
                 let waker = results.complete(response);
                 if results.get_released_through() == completion.number
                     && session.acknowledgement == Acknowledgement::OnDelivery
                 {
-                    self.acknowledgements.push((session.id, completion.number));
+                    self.acknowledgements.push((session.key, completion.number));
                 }
                 drop(results);
                 waker.into_iter().for_each(std::task::Waker::wake);
@@ -261,10 +284,13 @@ impl Dispatcher {
             } => {
                 self.mailbox.backlog.fetch_sub(1, Ordering::Relaxed);
                 if was_sent {
-                    self.sessions[&session].lock_results().sent_through = number.0;
+                    self.sessions[&space.to_key(session)]
+                        .lock_results()
+                        .sent_through = number.0;
                 }
             }
             Event::SessionFailed { session, error } => {
+                let session = space.to_key(session);
                 self.recovered.remove(&session);
                 self.sessions
                     .remove(&session)
@@ -280,7 +306,7 @@ impl Dispatcher {
     /// Returns whether `session` has not been replaced by a later open of its id.
     fn is_current(&self, session: &Arc<SharedSession>) -> bool {
         self.sessions
-            .get(&session.id)
+            .get(&session.key)
             .is_some_and(|current| Arc::ptr_eq(current, session))
     }
 
@@ -295,7 +321,7 @@ impl Dispatcher {
                     && session.lock_results().ending.is_none()
                     && !driver
                         .inspect_client(0)
-                        .is_confirmed_after(session.id, *envelope_count)
+                        .is_confirmed_after(session.key, *envelope_count)
             },
         );
     }
@@ -306,14 +332,14 @@ impl Dispatcher {
         match task {
             Task::Open(session) => {
                 // The application receives a result only when it polls for it, so acknowledgement is always explicit.
-                client.open_session(session.id, Acknowledgement::Explicit);
+                client.open_session(session.key, Acknowledgement::Explicit);
                 session.lock_results().initial_sent_count = sent_count;
-                self.sessions.insert(session.id, session);
+                self.sessions.insert(session.key, session);
             }
             Task::Abandon(session) if self.is_current(&session) => {
-                client.abandon_session(session.id, &mut NoEffects);
-                self.sessions.remove(&session.id);
-                self.recovered.remove(&session.id);
+                client.abandon_session(session.key, &mut NoEffects);
+                self.sessions.remove(&session.key);
+                self.recovered.remove(&session.key);
                 end_locally(&session, sent_count);
             }
             Task::Submit(session, range, options) if self.is_current(&session) => {
@@ -323,24 +349,24 @@ impl Dispatcher {
                     options,
                 };
                 client
-                    .submit(session.id, command)
+                    .submit(session.key, command)
                     .expect("the session is open and the mailbox checked the limits");
             }
             Task::Submit(..) => _ = self.mailbox.backlog.fetch_sub(1, Ordering::Relaxed),
             Task::Void(session, number) if self.is_current(&session) => {
-                client.void(session.id, number)
+                client.void(session.key, number)
             }
             Task::Acknowledge(session, through) if self.is_current(&session) => {
-                client.acknowledge(session.id, through)
+                client.acknowledge(session.key, through)
             }
             Task::Close(session) if self.is_current(&session) => {
                 client
-                    .close_session(session.id)
+                    .close_session(session.key)
                     .expect("a handle exists only for a session that has opened");
             }
             Task::Abandon(_) | Task::Void(..) | Task::Acknowledge(..) | Task::Close(_) => {}
             Task::Confirm(session, completion) => {
-                client.request_confirmation(session.id);
+                client.request_confirmation(session.key);
                 self.confirmations.push(Confirmation {
                     session,
                     envelope_count: client.get_statistics().envelope_count,
@@ -348,8 +374,19 @@ impl Dispatcher {
                 });
             }
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
-            Task::Rewrite(id, first, rewrite) => client.rewrite_unsent_requests(id, first, rewrite),
-            Task::Prioritize(id) => client.prioritize_session(id),
+            Task::Rewrite(key, first, rewrite) => {
+                client.rewrite_unsent_requests(key, first, rewrite)
+            }
+            Task::Continue(continuation, session) if self.is_current(&session) => {
+                client
+                    .open_continuation(session.key.id)
+                    .expect("a handle exists only for a session that has opened");
+                self.sessions.insert(continuation.key, continuation);
+            }
+            Task::Continue(continuation, session) => {
+                let ending = session.lock_results().ending;
+                continuation.end(ending.unwrap_or(Ending::Closed));
+            }
             Task::ReportStreamStall => driver.report_stream_stall(0),
             Task::SendStreamRequest(replica, request) => {
                 driver.send_stream_request(0, replica, request)
@@ -392,7 +429,9 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         } else {
             CONFIRMATION_INTERVAL
         };
-        if let Err(error) = driver.poll(timeout, |_, event| dispatcher.handle_event(event)) {
+        if let Err(error) = driver.poll_all_spaces(timeout, |_, space, event| {
+            dispatcher.handle_event(space, event)
+        }) {
             tracing::error!(%error, "the client's event loop failed");
             mailbox.close();
         }
@@ -412,11 +451,11 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
             // `Driver::close` would continue the opening.
             driver
                 .get_client(0)
-                .abandon_session(session.id, &mut NoEffects);
+                .abandon_session(session.key, &mut NoEffects);
         }
         end_locally(session, driver.get_sent_count(0));
-        if session.lock_results().is_reader {
-            _ = driver.get_client(0).close_session(session.id);
+        if session.key.space == SessionSpace::Lease {
+            _ = driver.get_client(0).close_session(session.key);
         }
     }
     driver.close(CLOSE_TIMEOUT);

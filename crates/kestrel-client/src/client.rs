@@ -10,7 +10,8 @@ use foldhash::HashMap;
 use kestrel_protocol::client::Tuning;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::ids::{ClientId, ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RequestNumber};
+use kestrel_protocol::session_key::SessionKey;
 use kestrel_transport::RemoteAddress;
 use tokio::sync::{mpsc, watch};
 
@@ -49,9 +50,7 @@ struct Handle {
     options: Options,
     addresses: Vec<RemoteAddress>,
     mailbox: Arc<Mailbox>,
-    sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
-    /// The id of the latest reader.
-    reader_id: Mutex<Option<SessionId>>,
+    sessions: Mutex<HashMap<SessionKey, Arc<SharedSession>>>,
     leases: LeaseTable,
     tasks: TaskThread,
     is_running: watch::Receiver<()>,
@@ -105,23 +104,15 @@ impl Client {
             addresses,
             mailbox,
             sessions: Mutex::default(),
-            reader_id: Mutex::default(),
             leases: LeaseTable::default(),
             tasks: TaskThread::new(is_running.clone()),
             is_running,
         })))
     }
 
-    pub(crate) fn lock_sessions(&self) -> MutexGuard<'_, HashMap<SessionId, Arc<SharedSession>>> {
+    pub(crate) fn lock_sessions(&self) -> MutexGuard<'_, HashMap<SessionKey, Arc<SharedSession>>> {
         self.0
             .sessions
-            .lock()
-            .expect("no holder of the lock panics")
-    }
-
-    pub(crate) fn lock_reader_id(&self) -> MutexGuard<'_, Option<SessionId>> {
-        self.0
-            .reader_id
             .lock()
             .expect("no holder of the lock panics")
     }
@@ -130,18 +121,18 @@ impl Client {
     pub(crate) fn forget_session(&self, session: &Arc<SharedSession>) {
         let mut sessions = self.lock_sessions();
         if sessions
-            .get(&session.id)
+            .get(&session.key)
             .is_some_and(|current| Arc::ptr_eq(current, session))
         {
-            sessions.remove(&session.id);
+            sessions.remove(&session.key);
         }
     }
 
     /// Ends all sessions and sends the last acknowledgements. Unfinished requests get `Error::OutcomeUnknown`. It first
-    /// waits up to `Options::request_timeout` for the mass cancels that have begun.
+    /// waits up to `Options::request_timeout` for the mass cancels and the endings of leases that have begun.
     pub async fn close(&self) {
-        let mut mass_cancel_count = self.0.mailbox.mass_cancel_count.subscribe();
-        let completion = mass_cancel_count.wait_for(|count| *count == 0);
+        let mut task_count = self.0.mailbox.task_count.subscribe();
+        let completion = task_count.wait_for(|count| *count == 0);
         _ = tokio::time::timeout(self.0.options.request_timeout, completion).await;
         self.0.mailbox.close();
         self.wait_until_closed().await;

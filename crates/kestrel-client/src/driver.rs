@@ -14,6 +14,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Signer, generate_random};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{Overload, ToReplica};
+use kestrel_protocol::session_key::SessionSpace;
 use kestrel_transport::{ConfigurationFollower, ConfigurationSource, Poller, RemoteAddress};
 use mio::{Events, Token};
 
@@ -264,6 +265,19 @@ impl Driver {
         timeout: Duration,
         mut handle_event: impl FnMut(usize, Event<'_>),
     ) -> io::Result<()> {
+        self.poll_all_spaces(timeout, |index, space, event| {
+            if space == SessionSpace::Application {
+                handle_event(index, event);
+            }
+        })
+    }
+
+    /// Like [`Self::poll`], with the events of the library's own sessions too.
+    pub(crate) fn poll_all_spaces(
+        &mut self,
+        timeout: Duration,
+        mut handle_event: impl FnMut(usize, SessionSpace, Event<'_>),
+    ) -> io::Result<()> {
         self.traces.clear();
         let mut deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
         if self.service_ready(&mut handle_event) || !self.ready.is_empty() {
@@ -309,7 +323,7 @@ impl Driver {
             client.flush_acknowledgements();
         }
         // One round writes what is queued without a session, such as the end of a subscription.
-        self.service_ready(&mut |_, _| {});
+        self.service_ready(&mut |_, _, _| {});
         let is_busy = |slot: &Slot| {
             let client = &slot.connection.client;
             !client.is_idle()
@@ -411,7 +425,10 @@ impl Driver {
     }
 
     /// Returns whether it delivered an event.
-    fn service_ready(&mut self, handle_event: &mut dyn FnMut(usize, Event<'_>)) -> bool {
+    fn service_ready(
+        &mut self,
+        handle_event: &mut dyn FnMut(usize, SessionSpace, Event<'_>),
+    ) -> bool {
         if self.follower.take_change().is_some() {
             self.mark_all_ready();
         }
@@ -438,9 +455,9 @@ impl Driver {
             {
                 route.update_link_ids(&links.link_ids, now);
             }
-            let mut deadline = slot.connection.service(&mut context, &mut |event| {
+            let mut deadline = slot.connection.service(&mut context, &mut |space, event| {
                 has_delivered = true;
-                handle_event(index, event);
+                handle_event(index, space, event);
             });
             if slot.connection.take_outdated_flag() {
                 let relays = self.endpoints.get_relays(slot.connection.client.get_id());

@@ -88,11 +88,6 @@ pub enum NotSent {
         "the unclaimed result of request {0} fills the session's window; call Session::take_unclaimed"
     )]
     UnclaimedResult(RequestNumber),
-    /// A mass cancel whose wait has ended could not reserve numbers for its pages, so it would cancel this order too.
-    #[error(
-        "the session refuses new orders and replaces until its earlier cancel_orders has finished"
-    )]
-    MassCancelUnfinished,
     /// The results wait for [`crate::Session::acknowledge`].
     #[error("the session holds session_window ({0}) received results; call Session::acknowledge")]
     UnacknowledgedResults(u32),

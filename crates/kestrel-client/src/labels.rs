@@ -5,6 +5,7 @@
 //! and its successors are *deferred* while a task reads the book. They have their numbers meanwhile.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_book::{
@@ -12,7 +13,7 @@ use kestrel_book::{
     RejectReason, TaggedOperation,
 };
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::Timestamp;
+use tokio::sync::Notify;
 
 use crate::label_index::{LabelIndex, Lookup};
 
@@ -26,8 +27,8 @@ const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub enum DeferredOperation {
     Encoded(Vec<u8>),
-    /// A mass cancel will supply the operation.
-    Reserved,
+    /// The entry of a [`crate::barrier::Barrier`]. Its number is that of the next request.
+    Barrier(Arc<Notify>),
     Labeled {
         request: TaggedOperation,
         keeps_account: bool,
@@ -37,7 +38,7 @@ pub enum DeferredOperation {
 impl DeferredOperation {
     fn find_lookup(&self, index: &LabelIndex) -> Option<Lookup> {
         match self {
-            Self::Encoded(_) | Self::Reserved => None,
+            Self::Encoded(_) | Self::Barrier(_) => None,
             Self::Labeled {
                 request,
                 keeps_account,
@@ -112,7 +113,7 @@ impl Session {
     ) -> Result<Option<Rejection>, NotSent> {
         let mut bytes = match request.operation {
             DeferredOperation::Encoded(bytes) => bytes,
-            DeferredOperation::Reserved => unreachable!("a reserved request stays deferred"),
+            DeferredOperation::Barrier(_) => unreachable!("a barrier is not sent"),
             DeferredOperation::Labeled {
                 mut request,
                 keeps_account,
@@ -136,20 +137,20 @@ impl Session {
         Ok(rejection)
     }
 
-    /// Sends the deferred request `resolved_number`, whose lookup has been applied, and its successors up to the first
-    /// that is reserved or needs a lookup. Returns that lookup.
+    /// Sends the deferred requests up to a barrier or to one that needs a lookup, and returns that lookup. The lookup of
+    /// `resolved_number` has been applied.
     fn send_deferred(
         &self,
         results: &mut Results,
-        resolved_number: RequestNumber,
+        resolved_number: Option<RequestNumber>,
     ) -> Option<Lookup> {
         let is_ready = |request: &mut DeferredRequest| {
-            !matches!(request.operation, DeferredOperation::Reserved)
+            !matches!(request.operation, DeferredOperation::Barrier(_))
         };
         while let Some(request) = results.deferred.pop_front_if(is_ready) {
             let number = request.number;
             let rejection = results.get_rejection(number);
-            if number != resolved_number
+            if Some(number) != resolved_number
                 && rejection.is_none()
                 && let Some(lookup) = request.operation.find_lookup(&results.labels)
             {
@@ -162,30 +163,14 @@ impl Session {
                 results.set_rejection(number, rejection);
             }
         }
+        results.wake_tasks();
         self.close_if_idle(results);
         None
     }
 
-    /// Gives the reserved request `number` its `operation`, and sends the requests that have waited only for that.
-    pub(crate) fn fill_reservation(
-        &self,
-        results: &mut Results,
-        number: RequestNumber,
-        operation: Vec<u8>,
-        expiry: Option<Timestamp>,
-    ) {
-        // A session that has ended has no deferred requests.
-        let Ok(index) = results
-            .deferred
-            .binary_search_by_key(&number, |request| request.number)
-        else {
-            return;
-        };
-        results.deferred[index].operation = DeferredOperation::Encoded(operation);
-        results.deferred[index].options.expiry = expiry;
-        if index == 0
-            && let Some(lookup) = self.send_deferred(results, number)
-        {
+    /// Sends the requests that have waited only for the barrier that was first.
+    pub(crate) fn resume_deferred(&self, results: &mut Results) {
+        if let Some(lookup) = self.send_deferred(results, None) {
             self.client
                 .get_tasks()
                 .spawn_task(self.clone().run_lookups(lookup));
@@ -211,7 +196,7 @@ impl Session {
                     continue;
                 }
             }
-            match self.send_deferred(&mut self.shared.lock_results(), number) {
+            match self.send_deferred(&mut self.shared.lock_results(), Some(number)) {
                 Some(next_lookup) => lookup = next_lookup,
                 None => return,
             }
@@ -220,7 +205,7 @@ impl Session {
 
     async fn read_orders(&self, lookup: &Lookup) -> Result<Vec<ListedOrder>, Error> {
         // The application's timeout ends only its own wait.
-        let reader = self.open_reader(Duration::MAX).await?;
+        let reader = self.client.open_reader(Duration::MAX).await?;
         match lookup {
             Lookup::AllOrders => reader.list_orders(self.get_id()).await,
             Lookup::Orders(ids) => reader.find_orders(self.get_id(), ids).await,

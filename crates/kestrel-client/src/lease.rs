@@ -3,17 +3,17 @@
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Waker;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use kestrel_book::{MarketOperation, OperationResult, RejectReason};
-use tokio::sync::SetOnce;
+use kestrel_protocol::session_key::{SessionKey, SessionSpace};
+use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::background::Task;
+use crate::background::TaskGuard;
+use crate::barrier::Barrier;
 use crate::protected_orders::{encode_with_lease_flag, is_order_entry};
-use crate::results::SharedSession;
 use crate::{
     Client, Error, NotSent, Operation, Pending, Rejection, RequestNumber, Response, Session,
     SessionError, SessionId, UnknownCause,
@@ -23,12 +23,6 @@ use crate::{
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an ending that cancels the orders waits for the session's earlier requests. It then cancels the orders so far.
 const CANCELLATION_DELAY_MAX: Duration = Duration::from_secs(1);
-/// A session with unreceived results that completes no request during this many renewals waits for its application.
-const STALLED_RENEWAL_COUNT: u64 = 3;
-/// The renewals use the protected session's id plus this offset, modulo 2^32. They thus take no request number from the
-/// orders and do not wait behind them, and only processes that protect the same session shut each other out.
-/// It is 2^32 divided by the golden ratio, because the ids that applications choose often differ by round numbers.
-pub(crate) const RENEWAL_SESSION_OFFSET: u32 = 2_654_435_769;
 
 /// Why a [`SessionLease`] has not kept its session's orders, or no longer keeps them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,10 +54,8 @@ struct LeaseState {
     first_number: AtomicU64,
     /// It has been ended, or its arming was dropped, and its last request has not been submitted.
     is_ending: AtomicBool,
-    /// Its ending will cancel the orders again, which would include those that are submitted now.
-    refuses_orders: AtomicBool,
-    /// The number of renewals that the cluster has answered.
-    renewal_count: AtomicU64,
+    /// Its ending keeps the orders, and waits only to remove what `BeginLeaseEnding` has left in the book.
+    is_released: AtomicBool,
     /// Set when it leaves the table.
     removal: SetOnce<()>,
 }
@@ -92,16 +84,12 @@ impl LeaseTable {
         self.leases.lock().expect("no holder of the lock panics")
     }
 
-    fn find_first_lease(&self, session: SessionId) -> Option<Arc<LeaseState>> {
+    fn find_held_lease(&self, session: SessionId) -> Option<Arc<LeaseState>> {
         if !self.has_armed.load(Ordering::Relaxed) {
             return None;
         }
-        self.lock_leases().get(&session)?.first().cloned()
-    }
-
-    fn find_held_lease(&self, session: SessionId) -> Option<Arc<LeaseState>> {
-        self.find_first_lease(session)
-            .filter(|state| state.is_held.load(Ordering::Relaxed))
+        let first = self.lock_leases().get(&session)?.first().cloned();
+        first.filter(|state| state.is_held.load(Ordering::Relaxed))
     }
 
     pub fn has_lease(&self, session: SessionId) -> bool {
@@ -114,16 +102,8 @@ impl LeaseTable {
         session: SessionId,
         operation: &impl Operation,
     ) -> Result<(), NotSent> {
-        let loss = self.find_first_lease(session).and_then(|state| {
-            if state.is_held.load(Ordering::Relaxed) {
-                state.first_loss.get().copied()
-            } else {
-                state
-                    .refuses_orders
-                    .load(Ordering::Relaxed)
-                    .then_some(LeaseLoss::Lapsed)
-            }
-        });
+        let lease = self.find_held_lease(session);
+        let loss = lease.and_then(|state| state.first_loss.get().copied());
         match loss {
             Some(loss) if is_order_entry(&encode_book_operation(operation)) => {
                 Err(NotSent::LeaseLost(session, loss))
@@ -133,13 +113,14 @@ impl LeaseTable {
     }
 
     /// Records the loss that `response` shows, so that the application never sees the refusal before the loss.
-    pub fn note_response(&self, session: SessionId, response: &Response) {
-        if let Some(state) = self.find_held_lease(session)
+    pub fn note_response(&self, key: SessionKey, response: &Response) {
+        if key.space == SessionSpace::Application
+            && let Some(state) = self.find_held_lease(key.id)
             && response.number.0 >= state.first_number.load(Ordering::Relaxed)
             && let Ok(result) = response.decode::<OperationResult>()
             && result.get_reject_reason() == Some(RejectReason::LeaseLapsed)
         {
-            state.report_loss(session, LeaseLoss::Lapsed);
+            state.report_loss(key.id, LeaseLoss::Lapsed);
         }
     }
 
@@ -150,17 +131,30 @@ impl LeaseTable {
         operation: &impl Operation,
     ) -> Option<Vec<u8>> {
         self.find_held_lease(session)?;
-        encode_with_lease_flag(&encode_book_operation(operation), true)
+        encode_with_lease_flag(&encode_book_operation(operation))
     }
 }
 
 /// Returns no bytes for an administrative operation.
-pub(crate) fn encode_book_operation<T: Operation>(operation: &T) -> Vec<u8> {
+fn encode_book_operation<T: Operation>(operation: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
     if !T::IS_ADMINISTRATIVE {
         operation.encode_into(&mut bytes);
     }
     bytes
+}
+
+/// Takes the result that [`SessionLease::end`] returns.
+type Reply = oneshot::Sender<Result<Response, Error>>;
+
+async fn wait_for_requests(session: &Session, end: RequestNumber) {
+    poll_fn(|context| {
+        session
+            .shared
+            .lock_results()
+            .poll_completion(end, context.waker())
+    })
+    .await;
 }
 
 /// What a [`SessionLease`] shares with the task that renews it.
@@ -175,6 +169,14 @@ struct Renewer {
 impl Renewer {
     fn get_table(&self) -> &LeaseTable {
         self.renewal_session.client.get_leases()
+    }
+
+    fn find_protected_session(&self) -> Option<Session> {
+        let sessions = self.renewal_session.client.lock_sessions();
+        Some(Session {
+            shared: sessions.get(&self.protected_session.into())?.clone(),
+            ..self.renewal_session.clone()
+        })
     }
 
     fn create_replaced_error(&self) -> Error {
@@ -216,18 +218,21 @@ impl Renewer {
     /// Without `may_arm`, the request has no effect after a lapse, however long the network has delayed it.
     fn submit_renewal(&self, may_arm: bool) -> Result<Pending, Error> {
         let (session, timeout_us) = (self.protected_session, self.timeout_us);
-        let operation = if may_arm {
-            MarketOperation::ArmSessionLease {
-                session,
-                timeout_us,
-            }
-        } else {
-            MarketOperation::ExtendSessionLease {
-                session,
-                timeout_us,
-            }
-        };
-        self.update_leases(|_, _| self.renewal_session.submit_unlimited(&operation))
+        self.update_leases(|_, _| {
+            // An arming would revert an ending that has been submitted.
+            let operation = if may_arm && !self.state.is_ending.load(Ordering::Relaxed) {
+                MarketOperation::ArmSessionLease {
+                    session,
+                    timeout_us,
+                }
+            } else {
+                MarketOperation::ExtendSessionLease {
+                    session,
+                    timeout_us,
+                }
+            };
+            self.renewal_session.submit_unlimited(&operation)
+        })
     }
 
     fn replace_earlier_leases(&self) -> Result<(), Error> {
@@ -262,8 +267,12 @@ impl Renewer {
         let is_renewed = |other: &Arc<LeaseState>| {
             !matches!(other.first_loss.get(), Some(LeaseLoss::SessionFailed(_)))
         };
+        let is_released = |other: &Arc<LeaseState>| other.is_released.load(Ordering::Relaxed);
         self.remove_lease(|others| {
             match result {
+                Ok(OperationResult::Applied) if others.iter().any(is_released) => {
+                    return self.submit_early_end(false).map(Pending::discard);
+                }
                 _ if others.iter().any(is_renewed) => return Ok(()),
                 Ok(OperationResult::Applied) => self.submit_end(false)?.discard(),
                 // The request has failed, or has left the lease of an earlier holder as it was.
@@ -282,73 +291,90 @@ impl Renewer {
             })
     }
 
-    /// Waits until only the application can let `session` continue, because its unreceived results fill a quota.
-    async fn wait_for_stall(&self, session: &SharedSession) {
-        let get_renewal_count = || self.state.renewal_count.load(Ordering::Relaxed);
-        let (mut last_completed, mut start_count) = (None, get_renewal_count());
-        loop {
-            let (completed, released) = {
-                let results = session.lock_results();
-                (
-                    results.get_completed_through(),
-                    results.get_released_through(),
-                )
-            };
-            if last_completed != Some(completed) || released >= completed {
-                (last_completed, start_count) = (Some(completed), get_renewal_count());
-            } else if get_renewal_count() >= start_count + STALLED_RENEWAL_COUNT {
-                return;
-            }
-            tokio::time::sleep(RENEWAL_INTERVAL / 2).await;
-        }
+    /// Ends the lease ahead of orders in flight. [`Self::finish_ending`] follows once they have completed.
+    fn submit_early_end(&self, cancels_orders: bool) -> Result<Pending, Error> {
+        self.renewal_session
+            .submit_unlimited(&MarketOperation::BeginLeaseEnding {
+                session: self.protected_session,
+                cancels_orders,
+            })
     }
 
-    /// Ends the lease after the requests of `session` before `end`.
-    async fn end_after_requests(
-        self,
-        session: &SharedSession,
-        end: RequestNumber,
-        cancels_orders: bool,
-    ) -> Result<Response, Error> {
-        let mut completion =
-            poll_fn(|context| session.lock_results().poll_completion(end, context.waker()));
-        if !cancels_orders {
-            tokio::select! {
-                () = completion => {}
-                () = self.wait_for_stall(session) => {}
+    /// Submits what it can at once, and leaves the rest to a task. That sends the first result of an ending to `reply`.
+    fn begin_ending(self, cancels_orders: bool, reply: Reply) {
+        let client = self.renewal_session.client.clone();
+        let guard = TaskGuard::new(client.get_mailbox());
+        // The requests of a replaced lease's session belong to its successor.
+        let session = (self.find_protected_session()).filter(|_| !self.state.removal.initialized());
+        // A cancellation must not reach the session's later orders.
+        let barrier = session
+            .as_ref()
+            .filter(|_| cancels_orders)
+            .map(Barrier::new);
+        let earlier_requests = session.and_then(|session| {
+            let end = if cancels_orders {
+                session.expire_waiting_orders()
+            } else {
+                session.get_next_number()
+            };
+            let is_waiting = session.shared.lock_results().has_unfinished_requests(end);
+            is_waiting.then_some((session, end))
+        });
+
+        let tasks = client.get_tasks();
+        match earlier_requests {
+            None => {
+                let pending = self.finish_ending(cancels_orders);
+                tasks.spawn_task(async move {
+                    let result = async { pending?.await }.await;
+                    drop((barrier, guard));
+                    _ = reply.send(result);
+                })
             }
-            return self.finish_ending(false)?.await;
-        }
-        if tokio::time::timeout(CANCELLATION_DELAY_MAX, &mut completion)
+            Some((session, end)) if cancels_orders => tasks.spawn_task(async move {
+                self.cancel_after_requests(&session, end, reply).await;
+                drop((barrier, guard));
+            }),
+            Some((session, end)) => {
+                let pending = self.update_leases(|_, _| {
+                    self.state.is_released.store(true, Ordering::Relaxed);
+                    self.submit_early_end(false)
+                });
+                tasks.spawn_task(async move {
+                    _ = reply.send(async { pending?.await }.await);
+                    drop(guard);
+                    wait_for_requests(&session, end).await;
+                    _ = self.finish_ending(false).map(Pending::discard);
+                })
+            }
+        };
+    }
+
+    /// Cancels the orders after the requests of `session` before `end`, or else after [`CANCELLATION_DELAY_MAX`].
+    async fn cancel_after_requests(self, session: &Session, end: RequestNumber, reply: Reply) {
+        let completion = wait_for_requests(session, end);
+        if tokio::time::timeout(CANCELLATION_DELAY_MAX, completion)
             .await
             .is_ok()
         {
-            return self.finish_ending(true)?.await;
+            _ = reply.send(async { self.finish_ending(true)?.await }.await);
+            return;
         }
 
-        // After an ending, the book refuses the orders that need the lease. Those from before the arming need a second
-        // cancellation, and until then the lease, in case the process dies.
+        // Without a lease the book refuses the orders with `needs_lease`, which those from before the arming can lack.
         let first_number = RequestNumber(self.state.first_number.load(Ordering::Relaxed));
-        let has_earlier_requests = session
-            .lock_results()
-            .poll_completion(first_number.min(end), Waker::noop())
-            .is_pending();
-        let cancellation = self.update_leases(|_, _| {
-            self.state
-                .refuses_orders
-                .store(has_earlier_requests, Ordering::Relaxed);
-            self.submit_end(true)
-        })?;
-        if has_earlier_requests {
-            self.submit_renewal(true)?.discard();
-        }
-        let has_failed = cancellation
-            .await
-            .and_then(|response| response.get_book_result())
-            .is_err();
-        completion.await;
-        self.finish_ending(has_earlier_requests || has_failed)?
-            .await
+        let has_earlier_requests =
+            (session.shared.lock_results()).has_unfinished_requests(first_number.min(end));
+        let pending = self.update_leases(|_, _| {
+            if has_earlier_requests {
+                self.submit_early_end(true)
+            } else {
+                self.submit_end(true)
+            }
+        });
+        _ = reply.send(async { pending?.await }.await);
+        wait_for_requests(session, end).await;
+        _ = async { self.finish_ending(true)?.await }.await;
     }
 
     async fn run_renewals(self) {
@@ -362,9 +388,11 @@ impl Renewer {
             let result = async { self.submit_renewal(has_lapsed)?.await?.get_book_result() }.await;
             has_lapsed = result == Err(Rejection::Book(RejectReason::LeaseLapsed).into());
             match result {
-                _ if has_lapsed && self.state.is_ending.load(Ordering::Relaxed) => return,
+                _ if has_lapsed && self.state.is_ending.load(Ordering::Relaxed) => {
+                    has_lapsed = false
+                }
                 _ if has_lapsed => self.report_loss(LeaseLoss::Lapsed),
-                Ok(_) => _ = self.state.renewal_count.fetch_add(1, Ordering::Relaxed),
+                Ok(_) => {}
                 Err(Error::Rejected(rejection)) => self.report_loss(LeaseLoss::Rejected(rejection)),
                 Err(
                     Error::NotSent(NotSent::SessionFailed(error))
@@ -398,22 +426,23 @@ impl Client {
         let request_timeout = self.get_options().request_timeout;
         let earlier_leases = self.get_leases().lock_leases().get(&session).cloned();
         for state in earlier_leases.unwrap_or_default() {
-            if state.is_ending.load(Ordering::Relaxed) {
+            if state.is_ending.load(Ordering::Relaxed) && !state.is_released.load(Ordering::Relaxed)
+            {
                 let removal = tokio::time::timeout(request_timeout, state.removal.wait()).await;
                 removal.map_err(|_| self.explain_timeout(RequestNumber(0), request_timeout))?;
             }
         }
 
-        let renewal_id = SessionId(session.0.wrapping_add(RENEWAL_SESSION_OFFSET));
+        // The renewals take no request number from the orders and do not wait behind them, and only processes that protect
+        // the same session shut each other out.
         let renewer = Renewer {
             renewal_session: self
-                .open_internal_session(renewal_id, self.get_options().request_timeout)
+                .open_internal_session(SessionSpace::Lease.to_key(session), request_timeout)
                 .await?,
             protected_session: session,
             timeout_us: timeout.as_micros().try_into().unwrap_or(u64::MAX),
             state: Arc::default(),
         };
-        self.get_mailbox().queue_task(Task::Prioritize(renewal_id));
         self.get_leases()
             .lock_leases()
             .entry(session)
@@ -436,14 +465,11 @@ impl Client {
             };
         }
         lease.arming = None;
-        let protected_session = self.lock_sessions().get(&session).cloned();
-        let first_number =
-            protected_session.map_or(0, |session| session.lock_results().get_next_number().0);
-        renewer
-            .state
-            .first_number
-            .store(first_number, Ordering::Relaxed);
         renewer.replace_earlier_leases()?;
+        if let Some(session) = renewer.find_protected_session() {
+            let first_number = session.protect_unsent_orders().0;
+            (renewer.state.first_number).store(first_number, Ordering::Relaxed);
+        }
         self.get_tasks().spawn_task(renewer.run_renewals());
         Ok(lease)
     }
@@ -494,8 +520,8 @@ impl SessionLease {
         }
     }
 
-    /// Disarms the lease after the requests that its session has submitted, even if the future is dropped. The session's
-    /// orders stay, unless `cancels_orders` is set.
+    /// Disarms the lease, even if the future is dropped. The orders that its session has submitted stay, unless
+    /// `cancels_orders` is set. Then those that are still in flight after one second are rejected.
     pub fn end(self, cancels_orders: bool) -> impl Future<Output = Result<(), Error>> {
         let renewer = self.renewer.clone();
         renewer.state.is_held.store(false, Ordering::Relaxed);
@@ -503,34 +529,13 @@ impl SessionLease {
         let client = renewer.renewal_session.client.clone();
         let number = renewer.renewal_session.get_next_number();
 
-        let session = client
-            .lock_sessions()
-            .get(&renewer.protected_session)
-            .cloned();
-        // The requests of a replaced lease's session belong to its successor.
-        let barrier = session
-            .filter(|_| !renewer.state.removal.initialized())
-            .and_then(|session| {
-                let end = client.prepare_lease_ending(&session, cancels_orders);
-                let completion = session.lock_results().poll_completion(end, Waker::noop());
-                completion.is_pending().then_some((session, end))
-            });
-        let task = match barrier {
-            None => {
-                let pending = renewer.finish_ending(cancels_orders);
-                client.get_tasks().spawn_task(async move { pending?.await })
-            }
-            Some((session, end)) => client.get_tasks().spawn_task(async move {
-                renewer
-                    .end_after_requests(&session, end, cancels_orders)
-                    .await
-            }),
-        };
+        let (reply, result) = oneshot::channel();
+        renewer.begin_ending(cancels_orders, reply);
 
         let was_closed = client.is_closed();
         async move {
             let timeout = client.get_options().request_timeout;
-            match tokio::time::timeout(timeout, task).await {
+            match tokio::time::timeout(timeout, result).await {
                 Ok(Ok(response)) => response?.get_book_result().map(drop),
                 _ if was_closed => Err(NotSent::Closed.into()),
                 Ok(Err(_)) => Err(Error::OutcomeUnknown {

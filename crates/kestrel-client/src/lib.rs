@@ -12,6 +12,7 @@
 struct ManualPage;
 
 mod background;
+mod barrier;
 mod client;
 mod connection;
 mod decryption;
@@ -30,7 +31,6 @@ mod opening;
 mod operation;
 mod paging;
 mod protected_orders;
-mod reader;
 mod response;
 mod results;
 mod route;

@@ -1,51 +1,84 @@
-//! A mass cancel, which takes one request of its session per page.
+//! A mass cancel, which takes one request per page.
 //!
-//! Once its caller has stopped waiting, the session's later requests must follow the last page, and still get their
-//! numbers at once. So the remaining pages reserve numbers, and the unused ones complete without an effect. If too
-//! few are available, the session refuses new orders and replaces until the last page has completed.
+//! While its caller waits, the pages are requests of its session, which gives an exact count. Afterwards the session's later
+//! requests must follow the last page, and still get their numbers at once. So they wait behind a barrier, and the
+//! remaining pages use `SessionSpace::Continuation`, which takes no number.
 
-use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use kestrel_book::{
-    ClientOrderId, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, RejectReason, Side, Symbol,
-};
-use kestrel_protocol::codec;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_book::{ClientOrderId, Operation, OperationResult, RejectReason, Side, Symbol};
+use kestrel_protocol::session_key::SessionSpace;
 use tokio::sync::watch;
 
-use crate::labels::{DeferredOperation, DeferredRequest};
-use crate::{Error, Pending, Rejection, RequestNumber, Session, UnknownCause};
+use crate::background::{Task, TaskGuard};
+use crate::barrier::Barrier;
+use crate::results::SharedSession;
+use crate::{Acknowledgement, Error, Pending, Rejection, RequestNumber, Session, UnknownCause};
 
-/// Numbers are reserved only in the first of this many parts of the session's window, which bounds their sum.
-const WINDOW_DIVISOR: u32 = 4;
 /// Delay before a page that a limit has refused is sent again.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+enum Phase {
+    Awaited,
+    /// The caller has stopped waiting.
+    Detached(Arc<Barrier>),
+    Finished,
+}
 
 struct MassCancel {
     session: Session,
     symbol: Option<Symbol>,
     side: Option<Side>,
-    /// The requests of the reserved numbers. It is `None` once the mass cancel has ended.
-    reserved: Mutex<Option<VecDeque<Pending>>>,
-    /// It counts toward `Results::unreserved_mass_cancel_count`. The session's lock guards it.
-    is_unreserved: AtomicBool,
+    phase: Mutex<Phase>,
 }
 
-/// Reserves the numbers when the caller stops waiting.
-struct ReservationGuard(Arc<MassCancel>);
+/// Detaches the mass cancel when the caller stops waiting.
+struct WaitGuard(Arc<MassCancel>);
 
-impl Drop for ReservationGuard {
+impl Drop for WaitGuard {
     fn drop(&mut self) {
-        self.0.reserve_numbers();
+        let mut phase = self.0.lock_phase();
+        if matches!(*phase, Phase::Awaited) {
+            *phase = Phase::Detached(Barrier::new(&self.0.session).into());
+        }
     }
 }
 
+/// The handle for the pages after a barrier. It must be dropped before that barrier.
+struct Continuation(Session);
+
+impl Continuation {
+    fn open(session: &Session) -> Self {
+        let key = SessionSpace::Continuation.to_key(session.get_id());
+        let shared = Arc::new(SharedSession::new(key, Acknowledgement::OnDelivery));
+        let task = Task::Continue(shared.clone(), session.shared.clone());
+        session.client.get_mailbox().queue_task(task);
+        Self(Session {
+            shared,
+            ..session.clone()
+        })
+    }
+}
+
+impl Drop for Continuation {
+    fn drop(&mut self) {
+        let task = Task::Abandon(self.0.shared.clone());
+        self.0.client.get_mailbox().queue_task(task);
+    }
+}
+
+fn queue_page(session: &Session, operation: &Operation) -> Result<Pending, Error> {
+    let mut results = session.shared.lock_results();
+    if let Some(ending) = results.ending {
+        return Err(ending.to_not_sent());
+    }
+    session.queue_request(&mut results, operation, Default::default())
+}
+
 impl MassCancel {
-    fn lock_reserved(&self) -> MutexGuard<'_, Option<VecDeque<Pending>>> {
-        self.reserved.lock().expect("no holder of the lock panics")
+    fn lock_phase(&self) -> MutexGuard<'_, Phase> {
+        self.phase.lock().expect("no holder of the lock panics")
     }
 
     fn create_operation(&self, start: Option<ClientOrderId>) -> Operation {
@@ -56,54 +89,22 @@ impl MassCancel {
         }
     }
 
-    fn reserve_numbers(&self) {
-        let session = &self.session;
-        let limits = session.client.get_cluster().get_latest_membership().limits;
-        let mut reserved = self.lock_reserved();
-        let mut results = session.shared.lock_results();
-        let Some(reserved) = reserved.as_mut().filter(|_| results.ending.is_none()) else {
-            return;
+    async fn submit_page(
+        &self,
+        start: Option<ClientOrderId>,
+        continuation: &mut Option<Continuation>,
+    ) -> Result<Pending, Error> {
+        let operation = self.create_operation(start);
+        if let Some(continuation) = continuation {
+            return queue_page(&continuation.0, &operation);
+        }
+        let barrier = match &*self.lock_phase() {
+            Phase::Detached(barrier) => barrier.clone(),
+            _ => return queue_page(&self.session, &operation),
         };
-
-        // Each resting order has taken a number. Twice its pages leave room for a restart.
-        let page_count = 2 * (results.get_next_number().0 / MASS_CANCEL_ORDERS_MAX as u64);
-        let end = results.get_window_end(
-            limits.session_window / WINDOW_DIVISOR,
-            session.shared.acknowledgement,
-        );
-        let available_count = end.0.saturating_sub(results.get_next_number().0);
-        if available_count < page_count {
-            self.is_unreserved.store(true, Ordering::Relaxed);
-            results.unreserved_mass_cancel_count += 1;
-        }
-        for _ in 0..page_count.min(available_count) {
-            let request = DeferredRequest {
-                number: results.get_next_number(),
-                operation: DeferredOperation::Reserved,
-                options: Default::default(),
-            };
-            results.deferred.push_back(request);
-            reserved.push_back(session.add_pending(&mut results, None));
-        }
-    }
-
-    fn submit_page(&self, start: Option<ClientOrderId>) -> Result<Pending, Error> {
-        let (session, operation) = (&self.session, self.create_operation(start));
-        let mut reserved = self.lock_reserved();
-        let mut results = session.shared.lock_results();
-        if let Some(ending) = results.ending {
-            return Err(ending.to_not_sent());
-        }
-        let Some(pending) = reserved.as_mut().and_then(VecDeque::pop_front) else {
-            return session.queue_request(&mut results, &operation, Default::default());
-        };
-        session.fill_reservation(
-            &mut results,
-            pending.get_number(),
-            codec::encode(&operation),
-            None,
-        );
-        Ok(pending)
+        barrier.wait_until_first().await;
+        let continuation = continuation.insert(Continuation::open(&self.session));
+        queue_page(&continuation.0, &operation)
     }
 
     /// Continues after `pending`, the first page, and sends the number of each later one to `progress`.
@@ -113,10 +114,8 @@ impl MassCancel {
         progress: &watch::Sender<RequestNumber>,
         total_count: &mut u64,
     ) -> Result<(), Error> {
-        let first_number = pending.get_number();
-        let mut start = None;
+        let (mut start, mut continuation, mut is_first) = (None, None, true);
         loop {
-            let is_first = pending.get_number() == first_number;
             // The first page is the application's request, so an explicit session keeps its result.
             let page = if is_first {
                 pending.discard_on_drop()
@@ -146,44 +145,25 @@ impl MassCancel {
                 }
                 Err(error) => return Err(error),
             }
-            pending = self.submit_page(start)?;
+            is_first = false;
+            pending = self.submit_page(start, &mut continuation).await?;
             progress.send_replace(pending.get_number());
         }
     }
 
     /// Lets the session's later requests and its closing proceed.
     fn release_session(&self) {
-        let session = &self.session;
-        let unused = self.lock_reserved().take().unwrap_or_default();
-        let mut results = session.shared.lock_results();
-        for number in unused.iter().rev().map(Pending::get_number) {
-            session.fill_reservation(
-                &mut results,
-                number,
-                codec::encode(&self.create_operation(None)),
-                Some(Timestamp(0)),
-            );
-        }
+        *self.lock_phase() = Phase::Finished;
+        let mut results = self.session.shared.lock_results();
         results.mass_cancel_count -= 1;
-        results.unreserved_mass_cancel_count -=
-            usize::from(self.is_unreserved.load(Ordering::Relaxed));
-        session.close_if_idle(&mut results);
-        drop(results);
-
-        unused
-            .into_iter()
-            .for_each(|pending| drop(pending.into_internal()));
-        session
-            .client
-            .get_mailbox()
-            .mass_cancel_count
-            .send_modify(|count| *count -= 1);
+        self.session.close_if_idle(&mut results);
     }
 
     async fn run_task(
         self: Arc<Self>,
         first_page: Pending,
         progress: watch::Sender<RequestNumber>,
+        _guard: TaskGuard,
     ) -> Result<u64, Error> {
         let number = first_page.get_number();
         let mut canceled_count = 0;
@@ -220,16 +200,16 @@ impl Session {
             session: self.clone(),
             symbol,
             side,
-            reserved: Mutex::new(Some(VecDeque::new())),
-            is_unreserved: false.into(),
+            phase: Mutex::new(Phase::Awaited),
         });
         let first_page = self.begin_mass_cancel(&mass_cancel.create_operation(None))?;
-        let _guard = ReservationGuard(mass_cancel.clone());
+        let _guard = WaitGuard(mass_cancel.clone());
         let (progress, mut latest_number) = watch::channel(first_page.get_number());
+        let guard = TaskGuard::new(self.client.get_mailbox());
         let task = self
             .client
             .get_tasks()
-            .spawn_task(mass_cancel.run_task(first_page, progress));
+            .spawn_task(mass_cancel.run_task(first_page, progress, guard));
 
         loop {
             let number = *latest_number.borrow_and_update();
@@ -250,10 +230,6 @@ impl Session {
         let mut results = self.admit_submission(operation)?;
         let pending = self.queue_request(&mut results, operation, Default::default())?;
         results.mass_cancel_count += 1;
-        self.client
-            .get_mailbox()
-            .mass_cancel_count
-            .send_modify(|count| *count += 1);
         Ok(pending)
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use kestrel_protocol::session_key::SessionKey;
 use tokio::sync::oneshot;
 
 use crate::background::Task;
@@ -40,7 +41,7 @@ impl Drop for OpenWaiter<'_> {
             && self.shared.recovered.get().is_none()
         {
             results.is_abandoned = true;
-            sessions.remove(&self.shared.id);
+            sessions.remove(&self.shared.key);
             self.client
                 .get_mailbox()
                 .queue_task(Task::Abandon(self.shared.clone()));
@@ -71,18 +72,23 @@ impl Client {
         acknowledgement: Acknowledgement,
     ) -> Result<Session, Error> {
         let request_timeout = self.get_options().request_timeout;
-        self.resume_with_timeout(id, acknowledgement, request_timeout, Opener::Application)
-            .await
+        self.resume_with_timeout(
+            id.into(),
+            acknowledgement,
+            request_timeout,
+            Opener::Application,
+        )
+        .await
     }
 
     /// Opens a session that only the library uses.
     pub(crate) async fn open_internal_session(
         &self,
-        id: SessionId,
+        key: SessionKey,
         request_timeout: Duration,
     ) -> Result<Session, Error> {
         self.resume_with_timeout(
-            id,
+            key,
             Acknowledgement::OnDelivery,
             request_timeout,
             Opener::Library,
@@ -94,13 +100,13 @@ impl Client {
     /// `request_timeout` applies to the opening, and to the requests of the returned handle.
     async fn resume_with_timeout(
         &self,
-        id: SessionId,
+        key: SessionKey,
         acknowledgement: Acknowledgement,
         request_timeout: Duration,
         opener: Opener,
     ) -> Result<Session, Error> {
         let timeout = request_timeout.max(OPEN_TIMEOUT_MIN);
-        let mut waiter = self.find_or_open(id, acknowledgement);
+        let mut waiter = self.find_or_open(key, acknowledgement);
         let result = tokio::time::timeout(
             timeout,
             self.wait_until_open(&mut waiter, acknowledgement, opener),
@@ -137,9 +143,7 @@ impl Client {
                     .queue_task(Task::Confirm(shared.clone(), sender));
                 _ = receiver.await;
             }
-            if let Some(Err(error)) = shared.recovered.get()
-                && !(error.is_session_limit() && self.close_reader().await)
-            {
+            if let Some(Err(error)) = shared.recovered.get() {
                 return Err(error.clone());
             }
             if shared.lock_results().is_open() {
@@ -150,21 +154,21 @@ impl Client {
             }
             // The id can be opened again once the session has ended.
             shared.wait_until_ended().await;
-            *waiter = self.find_or_open(shared.id, acknowledgement);
+            *waiter = self.find_or_open(shared.key, acknowledgement);
         }
     }
 
-    fn find_or_open(&self, id: SessionId, acknowledgement: Acknowledgement) -> OpenWaiter<'_> {
+    fn find_or_open(&self, key: SessionKey, acknowledgement: Acknowledgement) -> OpenWaiter<'_> {
         let mut sessions = self.lock_sessions();
         let existing = sessions
-            .get(&id)
+            .get(&key)
             .filter(|session| session.lock_results().ending.is_none());
         let shared = existing.cloned().unwrap_or_else(|| {
-            let session = Arc::new(SharedSession::new(id, acknowledgement));
+            let session = Arc::new(SharedSession::new(key, acknowledgement));
             if !self.get_mailbox().queue_task(Task::Open(session.clone())) {
                 session.end(Ending::Closed);
             }
-            sessions.insert(id, session.clone());
+            sessions.insert(key, session.clone());
             session
         });
 

@@ -1,21 +1,17 @@
 //! Reads of the book that take one request per page.
 
+use std::time::Duration;
+
 use kestrel_book::{ListedOrder, OrderLister};
+use kestrel_protocol::session_key::SessionSpace;
 
-use crate::{Error, Pending, Response, Session, SessionId};
+use crate::{Client, Error, Pending, Response, Session, SessionId};
 
-/// Pages go to the reader once one part in this many of `session_window` is taken, and never take the last such part.
-const WINDOW_DIVISOR: u64 = 16;
-/// A page is sent to at most this many readers, each of which another process or a closing can end.
-const READER_ATTEMPT_COUNT_MAX: usize = 8;
-
-/// One read of any number of pages. They would stay in the window of `session` behind an unacknowledged result.
+/// One read of any number of pages. Only its first requests take numbers of `session`, so it cannot fill the window.
 pub(crate) struct PagedRead<'a> {
     pub session: &'a Session,
     /// A page has completed in `session`, so the later ones follow its earlier requests too.
     has_started: bool,
-    /// The session limit that has refused the reader.
-    refusal: Option<Error>,
 }
 
 impl<'a> PagedRead<'a> {
@@ -23,7 +19,6 @@ impl<'a> PagedRead<'a> {
         Self {
             session,
             has_started: false,
-            refusal: None,
         }
     }
 
@@ -31,50 +26,22 @@ impl<'a> PagedRead<'a> {
         &mut self,
         operations: &[impl crate::Operation],
     ) -> Result<Vec<Response>, Error> {
-        let limits = self
-            .session
-            .client
-            .get_cluster()
-            .get_latest_membership()
-            .limits;
-        let window = u64::from(limits.session_window);
-        let shared = &self.session.shared;
-        let held_count = shared.lock_results().get_held_count(shared.acknowledgement);
-
-        if std::mem::replace(&mut self.has_started, true) && held_count > window / WINDOW_DIVISOR {
-            if self.refusal.is_none() {
-                match self.execute_in_reader(operations).await {
-                    Err(error) if error.is_session_limit() => self.refusal = Some(error),
-                    result => return result,
-                }
-            }
-            let is_full = held_count + operations.len() as u64 > window - window / WINDOW_DIVISOR;
-            if let Some(error) = self.refusal.take_if(|_| is_full) {
-                return Err(error);
-            }
+        let session = self.session;
+        if !std::mem::replace(&mut self.has_started, true) {
+            return session.execute_queries(operations).await;
         }
-        self.session.execute_queries(operations).await
+        let reader = session.client.open_reader(session.request_timeout).await?;
+        reader.execute_queries(operations).await
     }
+}
 
-    async fn execute_in_reader(
-        &self,
-        operations: &[impl crate::Operation],
-    ) -> Result<Vec<Response>, Error> {
-        let mut attempt_count = 0;
-        loop {
-            let reader = self
-                .session
-                .open_reader(self.session.request_timeout)
-                .await?;
-            let result = reader.execute_queries(operations).await;
-            attempt_count += 1;
-            if result.is_ok()
-                || reader.shared.lock_results().is_open()
-                || attempt_count == READER_ATTEMPT_COUNT_MAX
-            {
-                return result;
-            }
-        }
+impl Client {
+    /// Returns the handle for reads that need no session. They count toward no quota of sessions or results, and are not
+    /// ordered. An operation that reads a session must name it, and any other kind of operation fails the handle.
+    #[doc(hidden)]
+    pub async fn open_reader(&self, request_timeout: Duration) -> Result<Session, Error> {
+        self.open_internal_session(SessionSpace::Read.to_key(SessionId(0)), request_timeout)
+            .await
     }
 }
 

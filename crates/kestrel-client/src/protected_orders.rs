@@ -1,12 +1,11 @@
-//! Sets and clears `needs_lease` in encoded orders.
+//! Applies the arming and the ending of a lease to the orders of its session.
 
 use kestrel_book::{ExtendedOperation, Operation, Request};
 use kestrel_protocol::ids::{RulesVersion, Timestamp};
 
 use crate::background::Task;
 use crate::labels::DeferredOperation;
-use crate::results::SharedSession;
-use crate::{Client, RequestNumber, RequestOptions};
+use crate::{RequestNumber, RequestOptions, Session};
 
 /// Returns whether `bytes` are a new order or a replace.
 pub fn is_order_entry(bytes: &[u8]) -> bool {
@@ -17,7 +16,7 @@ pub fn is_order_entry(bytes: &[u8]) -> bool {
 }
 
 /// Returns the canonical encoding of the new order in `bytes` with `needs_lease`, or `None` for any other operation.
-pub fn encode_with_lease_flag(bytes: &[u8], needs_lease: bool) -> Option<Vec<u8>> {
+pub fn encode_with_lease_flag(bytes: &[u8]) -> Option<Vec<u8>> {
     let mut request = Request::decode(bytes, RulesVersion::CURRENT)?;
     let operation = match &mut request {
         Request::Basic(operation) => operation,
@@ -29,15 +28,15 @@ pub fn encode_with_lease_flag(bytes: &[u8], needs_lease: bool) -> Option<Vec<u8>
     let Operation::New(order) = operation else {
         return None;
     };
-    order.needs_lease = needs_lease;
+    order.needs_lease = true;
     Some(request.encode())
 }
 
-fn clear_lease_flag(bytes: &mut [u8], _: &mut RequestOptions) {
-    if let Some(cleared) =
-        encode_with_lease_flag(bytes, false).filter(|cleared| cleared.len() == bytes.len())
+fn set_lease_flag(bytes: &mut [u8], _: &mut RequestOptions) {
+    if let Some(flagged) =
+        encode_with_lease_flag(bytes).filter(|flagged| flagged.len() == bytes.len())
     {
-        bytes.copy_from_slice(&cleared);
+        bytes.copy_from_slice(&flagged);
     }
 }
 
@@ -47,45 +46,40 @@ fn expire_order(bytes: &mut [u8], options: &mut RequestOptions) {
     }
 }
 
-impl Client {
-    /// Returns the end of the requests of `session` for which the ending of its lease must wait. The later ones wait for the
-    /// application to make room in the window, so their orders get the ending's effect now: they expire, or need no lease.
-    pub(crate) fn prepare_lease_ending(
-        &self,
-        session: &SharedSession,
-        cancels_orders: bool,
-    ) -> RequestNumber {
-        let session_window = self
-            .get_cluster()
-            .get_latest_membership()
-            .limits
-            .session_window;
-        let mut results = session.lock_results();
-        let end = results.get_window_end(session_window, session.acknowledgement);
-        let rewrite = if cancels_orders {
-            expire_order
-        } else {
-            clear_lease_flag
-        };
-        self.get_mailbox()
-            .queue_task(Task::Rewrite(session.id, end, rewrite));
+impl Session {
+    /// Sets `needs_lease` in the orders that have not been sent, and returns the next request number.
+    pub(crate) fn protect_unsent_orders(&self) -> RequestNumber {
+        let mut results = self.shared.lock_results();
+        let task = Task::Rewrite(self.shared.key, RequestNumber(0), set_lease_flag);
+        self.client.get_mailbox().queue_task(task);
 
-        for deferred in results
-            .deferred
-            .iter_mut()
-            .filter(|request| request.number >= end)
-        {
+        for deferred in &mut results.deferred {
             match &mut deferred.operation {
-                DeferredOperation::Encoded(bytes) => rewrite(bytes, &mut deferred.options),
-                DeferredOperation::Labeled { .. } if cancels_orders => {
-                    deferred.options.expiry = Some(Timestamp(0))
-                }
+                DeferredOperation::Encoded(bytes) => set_lease_flag(bytes, &mut deferred.options),
                 DeferredOperation::Labeled { request, .. } => {
                     if let Operation::New(order) = &mut request.operation {
-                        order.needs_lease = false;
+                        order.needs_lease = true;
                     }
                 }
-                _ => {}
+                DeferredOperation::Barrier(_) => {}
+            }
+        }
+        results.get_next_number()
+    }
+
+    /// Lets the orders expire that wait for the application to make room in the window. Returns the end of the other
+    /// requests.
+    pub(crate) fn expire_waiting_orders(&self) -> RequestNumber {
+        let limits = self.client.get_cluster().get_latest_membership().limits;
+        let mut results = self.shared.lock_results();
+        let end = results.get_window_end(limits.session_window, self.shared.acknowledgement);
+        let task = Task::Rewrite(self.shared.key, end, expire_order);
+        self.client.get_mailbox().queue_task(task);
+
+        for deferred in (results.deferred.iter_mut()).filter(|request| request.number >= end) {
+            match &mut deferred.operation {
+                DeferredOperation::Encoded(bytes) => expire_order(bytes, &mut deferred.options),
+                _ => deferred.options.expiry = Some(Timestamp(0)),
             }
         }
         end.min(results.get_next_number())

@@ -2,16 +2,17 @@
 //! application has received them.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::task::{Poll, Waker};
 
 use kestrel_protocol::client::Acknowledgement;
-use kestrel_protocol::ids::{RequestNumber, SessionId};
+use kestrel_protocol::ids::RequestNumber;
 use kestrel_protocol::request::SessionError;
+use kestrel_protocol::session_key::SessionKey;
 use tokio::sync::Notify;
 
 use crate::label_index::LabelIndex;
-use crate::labels::DeferredRequest;
+use crate::labels::{DeferredOperation, DeferredRequest};
 use crate::{Error, NotSent, Rejection, Response, UnknownCause};
 
 /// Why a session accepts no more requests.
@@ -46,7 +47,7 @@ impl Ending {
 }
 
 pub struct SharedSession {
-    pub id: SessionId,
+    pub key: SessionKey,
     pub acknowledgement: Acknowledgement,
     /// Set when the session has opened or failed to open.
     pub recovered: OnceLock<Result<Vec<Response>, Error>>,
@@ -56,9 +57,9 @@ pub struct SharedSession {
 }
 
 impl SharedSession {
-    pub fn new(id: SessionId, acknowledgement: Acknowledgement) -> Self {
+    pub fn new(key: SessionKey, acknowledgement: Acknowledgement) -> Self {
         Self {
-            id,
+            key,
             acknowledgement,
             recovered: OnceLock::new(),
             opened: Notify::new(),
@@ -87,8 +88,11 @@ impl SharedSession {
     pub fn end(&self, ending: Ending) {
         let mut results = self.lock_results();
         results.ending = Some(ending);
-        if let Some(request) = std::mem::take(&mut results.deferred).front() {
+        for request in std::mem::take(&mut results.deferred) {
             results.sent_through = results.sent_through.min(request.number.0 - 1);
+            if let DeferredOperation::Barrier(signal) = request.operation {
+                signal.notify_one();
+            }
         }
         results.wake_tasks();
         results
@@ -148,19 +152,14 @@ pub struct Results {
     pub may_have_sent_open: bool,
     /// The unfinished mass cancels, which a closing waits for.
     pub mass_cancel_count: usize,
-    /// Those of them whose pages can follow later requests.
-    pub unreserved_mass_cancel_count: usize,
-    /// The reader whose id derives from this session's, and which closes with it.
-    pub reader: Option<Arc<SharedSession>>,
-    pub is_reader: bool,
     pub is_closing: bool,
     pub ending: Option<Ending>,
     pub labels: LabelIndex,
-    /// The latest requests, if the first of them waits for a lookup. They count toward `Tuning::backlog_max`.
+    /// The latest requests, if the first of them waits for a lookup or is a barrier. They count toward `Tuning::backlog_max`.
     pub deferred: VecDeque<DeferredRequest>,
     lookup_waker: Option<Waker>,
-    /// The task that ends the lease of this session.
-    ending_waker: Option<Waker>,
+    /// The tasks that end a lease of this session, by the end of the requests for which they wait.
+    ending_wakers: Vec<(RequestNumber, Waker)>,
 }
 
 impl Results {
@@ -198,11 +197,6 @@ impl Results {
         RequestNumber(self.released_through + self.cells.len() as u64 + 1)
     }
 
-    /// Returns the number of completed requests that are not acknowledged.
-    pub fn get_held_count(&self, acknowledgement: Acknowledgement) -> u64 {
-        self.completed_through + 1 - self.get_window_end(0, acknowledgement).0
-    }
-
     pub fn is_open(&self) -> bool {
         !self.is_closing && self.ending.is_none()
     }
@@ -218,10 +212,6 @@ impl Results {
             Acknowledgement::Explicit => self.acknowledged_through,
         };
         RequestNumber(acknowledged_through + u64::from(session_window) + 1)
-    }
-
-    pub fn get_completed_through(&self) -> RequestNumber {
-        RequestNumber(self.completed_through)
     }
 
     pub fn get_released_through(&self) -> RequestNumber {
@@ -284,18 +274,35 @@ impl Results {
         Poll::Ready(number)
     }
 
+    /// Returns whether a request before `end` can still complete.
+    pub fn has_unfinished_requests(&self, end: RequestNumber) -> bool {
+        self.completed_through + 1 < end.0 && self.ending.is_none()
+    }
+
     /// Is ready once the requests before `end` have completed, or the session has ended.
     pub fn poll_completion(&mut self, end: RequestNumber, waker: &Waker) -> Poll<()> {
-        if self.completed_through + 1 < end.0 && self.ending.is_none() {
-            self.ending_waker = Some(waker.clone());
+        if self.has_unfinished_requests(end) {
+            if !(self.ending_wakers.iter()).any(|other| other.0 == end && other.1.will_wake(waker))
+            {
+                self.ending_wakers.push((end, waker.clone()));
+            }
             return Poll::Pending;
         }
         Poll::Ready(())
     }
 
-    fn wake_tasks(&mut self) {
-        let wakers = [self.lookup_waker.take(), self.ending_waker.take()];
-        wakers.into_iter().flatten().for_each(Waker::wake);
+    pub fn wake_tasks(&mut self) {
+        if let Some(request) = self.deferred.front()
+            && let DeferredOperation::Barrier(signal) = &request.operation
+            && request.number.0 == self.completed_through + 1
+        {
+            signal.notify_one();
+        }
+        let (next_number, has_ended) = (self.completed_through + 1, self.ending.is_some());
+        let due = (self.ending_wakers).extract_if(.., |(end, _)| end.0 <= next_number || has_ended);
+        due.map(|(_, waker)| waker)
+            .chain(self.lookup_waker.take())
+            .for_each(Waker::wake);
     }
 
     fn get_cell(&mut self, number: RequestNumber) -> Option<&mut Cell> {

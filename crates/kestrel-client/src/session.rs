@@ -12,10 +12,8 @@ use kestrel_protocol::request::SessionError;
 
 use crate::background::Task;
 use crate::labels::{DeferredOperation, DeferredRequest};
-use crate::lease::encode_book_operation;
-use crate::protected_orders::is_order_entry;
 use crate::results::{Claim, Ending, Results, SharedSession};
-use crate::{Client, Error, NotSent, Operation, RawOperation, Rejection, Response};
+use crate::{Client, Error, Operation, RawOperation, Rejection, Response};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
 ///
@@ -52,7 +50,7 @@ pub struct Session {
 impl Session {
     /// Returns the id with which it was opened.
     pub fn get_id(&self) -> SessionId {
-        self.shared.id
+        self.shared.key.id
     }
 
     /// Returns the results that an earlier process had not acknowledged, in order. Whatever it sent after the last of
@@ -132,11 +130,6 @@ impl Session {
             .get_leases()
             .check_submission(self.get_id(), operation)?;
         let results = self.lock_open_results()?;
-        if results.unreserved_mass_cancel_count > 0
-            && is_order_entry(&encode_book_operation(operation))
-        {
-            return Err(NotSent::MassCancelUnfinished.into());
-        }
         self.client
             .get_mailbox()
             .check_backlog(results.deferred.len())?;
@@ -244,8 +237,6 @@ impl Session {
         match ending {
             Some(Ending::Failed(SessionError::Closed)) => {
                 self.client.forget_session(&self.shared);
-                let reader = self.shared.lock_results().reader.take();
-                reader.inspect(|reader| self.client.forget_session(reader));
                 Ok(())
             }
             Some(ending) => Err(ending.to_open_error()),
@@ -261,17 +252,10 @@ impl Session {
         }
     }
 
-    /// Queues the `Close` of a closing session and of its reader, unless the library has further requests to queue.
+    /// Queues the `Close` of a closing session, unless the library has further requests to queue.
     pub(crate) fn close_if_idle(&self, results: &mut Results) {
         if !results.is_closing || !results.deferred.is_empty() || results.mass_cancel_count > 0 {
             return;
-        }
-        if let Some(shared) = results.reader.clone() {
-            Self {
-                shared,
-                ..self.clone()
-            }
-            .begin_closing();
         }
         self.client
             .get_mailbox()
@@ -356,7 +340,7 @@ impl Pending {
 
     fn note_response(&self, response: &Response) {
         let leases = self.session.client.get_leases();
-        leases.note_response(self.session.get_id(), response);
+        leases.note_response(self.session.shared.key, response);
     }
 
     /// See [`Session::void`].

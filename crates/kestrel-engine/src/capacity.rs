@@ -9,15 +9,18 @@ use super::clients::ClientIndex;
 use super::execution::BatchExecution;
 use super::sessions::SessionIndex;
 use kestrel_protocol::admin::REFUSAL_DELAY_US;
-use kestrel_protocol::ids::{ReplicaId, SessionId};
+use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::quota::{QuotaHolder, Quotas, ReachedLimit, Resource, Usage};
 use kestrel_protocol::request::{Action, Request, SessionError};
+use kestrel_protocol::session_key::{SessionKey, SessionSpace};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
 /// The reserve is each limit divided by this number.
 pub const RESERVE_DIVISOR: u64 = 4;
 /// The sessions of a firm's key with a lower id need no room in the firm's quotas, so that it can always free them.
 pub const RESERVED_SESSION_COUNT: u32 = 16;
+/// The sessions of `SessionSpace::Lease` over all clients of one firm. They count toward no other limit on sessions.
+pub const LEASE_SESSIONS_PER_FIRM_MAX: u64 = 1 << 16;
 
 /// Mean size of a client's cached outcomes at `results_per_client_max`. With the count limit alone, one client could
 /// fill 256 MiB with unacknowledged 1 KiB results.
@@ -54,22 +57,30 @@ impl<S: StateMachine> State<S> {
             .set_quotas(client.registration.to_holder(), quotas);
     }
 
-    fn is_reserved_session(&self, client: ClientIndex, session: SessionId) -> bool {
-        session.0 < RESERVED_SESSION_COUNT && self.clients[client].registration.is_firm_key()
+    fn is_reserved_session(&self, client: ClientIndex, key: SessionKey) -> bool {
+        key.to_bits() < RESERVED_SESSION_COUNT.into()
+            && self.clients[client].registration.is_firm_key()
     }
 
-    /// Fails if `client` may not create the session `id`.
+    /// Fails if `client` may not create the session `key`.
     pub(super) fn check_session_capacity(
         &self,
         client: ClientIndex,
-        id: SessionId,
+        key: SessionKey,
     ) -> Result<(), SessionError> {
+        if key.space == SessionSpace::Lease {
+            let firm = self.clients[client].registration.firm;
+            let limit = ReachedLimit::LeaseSessions(LEASE_SESSIONS_PER_FIRM_MAX);
+            return (self.clients.get_lease_session_count(firm) < LEASE_SESSIONS_PER_FIRM_MAX)
+                .then_some(())
+                .ok_or(SessionError::OverQuota(limit));
+        }
         if self.clients[client].usage.sessions
             >= self.configuration.limits.sessions_per_client_max.into()
         {
             return Err(SessionError::TooManySessions);
         }
-        if self.is_reserved_session(client, id) {
+        if self.is_reserved_session(client, key) {
             return Ok(());
         }
         let reached = self.find_reached_quota(client, Resource::Sessions, |quota| quota);

@@ -8,6 +8,7 @@ use kestrel_memory::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::cache::CachedOutcome;
+use super::closings::RecentClosings;
 use super::configuration::Configuration;
 use super::work::ClientWork;
 use kestrel_protocol::admin::{ClientProfile, ClientStatus};
@@ -17,6 +18,7 @@ use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp,
 };
 use kestrel_protocol::quota::{QuotaHolder, Quotas, UNLIMITED, Usage};
+use kestrel_protocol::session_key::{SessionKey, SessionSpace};
 
 /// Index of a client in order of registration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,17 +87,26 @@ impl Default for ClientState {
     }
 }
 
-/// Snapshots store `registration` and `state`. The rest is derived from the sessions.
+/// Snapshots store `registration`, `state` and `closings`. The rest is derived from the sessions.
 pub(super) struct Client {
     pub registration: Registration,
     pub state: ClientState,
+    pub closings: RecentClosings,
     pub usage: Usage,
     /// The part of `usage.cached_result_bytes` that is outcomes.
     pub cached_outcome_bytes: u64,
     pub session_ids: BTreeSet<SessionId>,
+    /// The ids of its sessions in `SessionSpace::Lease`.
+    lease_session_ids: BTreeSet<SessionId>,
 }
 
 impl Client {
+    pub fn iter_session_keys(&self) -> impl Iterator<Item = SessionKey> {
+        let lease_ids = self.lease_session_ids.iter();
+        (self.session_ids.iter().map(|id| SessionKey::from(*id)))
+            .chain(lease_ids.map(|id| SessionSpace::Lease.to_key(*id)))
+    }
+
     #[inline(always)]
     pub fn get_status(&self) -> ClientStatus {
         if self.registration.is_revoked {
@@ -130,6 +141,8 @@ pub(super) struct ClientRegistry {
     hashed_indexes: HashMap<ClientId, ClientIndex>,
     /// For each firm, the sum of its clients' usage.
     firm_usages: Vec<Usage>,
+    /// Indexed by firm.
+    lease_session_counts: Vec<u64>,
 }
 
 impl ClientRegistry {
@@ -139,6 +152,7 @@ impl ClientRegistry {
             indexes: BTreeMap::new(),
             hashed_indexes: HashMap::default(),
             firm_usages: vec![Usage::default(); firm_count],
+            lease_session_counts: vec![0; firm_count],
         }
     }
 
@@ -215,6 +229,8 @@ impl ClientRegistry {
             usage: Usage::default(),
             cached_outcome_bytes: 0,
             session_ids: BTreeSet::new(),
+            lease_session_ids: BTreeSet::new(),
+            closings: RecentClosings::default(),
         });
         self.set_revoked(index, registration.is_revoked);
         index
@@ -241,14 +257,30 @@ impl ClientRegistry {
         });
     }
 
-    pub fn add_session(&mut self, index: ClientIndex, id: SessionId) {
-        self[index].session_ids.insert(id);
-        self.update_usage(index, |usage| usage.sessions += 1);
+    pub fn get_lease_session_count(&self, firm: ReplicaId) -> u64 {
+        self.lease_session_counts[firm.to_index()]
     }
 
-    pub fn remove_session(&mut self, index: ClientIndex, id: SessionId) {
-        self[index].session_ids.remove(&id);
-        self.update_usage(index, |usage| usage.sessions -= 1);
+    pub fn add_session(&mut self, index: ClientIndex, key: SessionKey) {
+        let client = &mut self.clients[index.0 as usize];
+        if key.space == SessionSpace::Lease {
+            client.lease_session_ids.insert(key.id);
+            self.lease_session_counts[client.registration.firm.to_index()] += 1;
+        } else {
+            client.session_ids.insert(key.id);
+            self.update_usage(index, |usage| usage.sessions += 1);
+        }
+    }
+
+    pub fn remove_session(&mut self, index: ClientIndex, key: SessionKey) {
+        let client = &mut self.clients[index.0 as usize];
+        if key.space == SessionSpace::Lease {
+            client.lease_session_ids.remove(&key.id);
+            self.lease_session_counts[client.registration.firm.to_index()] -= 1;
+        } else {
+            client.session_ids.remove(&key.id);
+            self.update_usage(index, |usage| usage.sessions -= 1);
+        }
     }
 
     #[inline(always)]

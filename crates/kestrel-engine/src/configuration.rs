@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::recovery::RecoveredSessions;
 use kestrel_protocol::batch::RecoveryPoint;
 use kestrel_protocol::cluster::{Genesis, Limits};
-use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RulesVersion, SessionId};
+use kestrel_protocol::ids::{ReplicaId, RulesVersion};
 use kestrel_protocol::membership::{MemberEntry, Membership};
 use kestrel_protocol::quota::Quotas;
 
@@ -28,9 +29,9 @@ pub struct Configuration {
     /// Oldest first. Snapshots hold them from rules version 4 on.
     #[serde(skip)]
     pub recoveries: Vec<RecoveryPoint>,
-    /// The sessions that existed at the last recovery, sorted. Snapshots hold them if there was one.
+    /// The sessions as of the last recovery. Snapshots hold them if there was one.
     #[serde(skip)]
-    pub surviving_sessions: Arc<Vec<(ClientId, SessionId, Epoch)>>,
+    pub(super) recovered_sessions: Arc<RecoveredSessions>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +60,7 @@ impl Configuration {
             started_number: 0,
             joining_firm: None,
             recoveries: Vec::new(),
-            surviving_sessions: Arc::default(),
+            recovered_sessions: Arc::default(),
             rules_version: RulesVersion::INITIAL,
             limits: genesis.limits,
             firms: Membership::from_genesis(genesis)

@@ -1,8 +1,9 @@
 //! Faster equivalents of the derived encoding, for `Action::Execute`, `Action::Acknowledge` and their outcomes.
 
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{Epoch, Position, RequestNumber, RulesVersion, SessionId, Timestamp};
+use kestrel_protocol::ids::{Epoch, Position, RequestNumber, RulesVersion, Timestamp};
 use kestrel_protocol::request::{Action, RESULT_BYTES_MAX, Request};
+use kestrel_protocol::session_key::SessionKey;
 use kestrel_protocol::varint::{Reader, write_varint};
 
 /// Indexes of enum variants.
@@ -14,7 +15,7 @@ pub(super) const ACKNOWLEDGED_TAG: u8 = 4;
 const SHORT_LENGTH_MAX: u8 = 0x7f;
 
 /// Decodes the request at the front of `input` into `request`. Returns its encoded expiry and action, and the bytes
-/// after it. It returns `None` where [`kestrel_protocol::envelope::Envelope::iter_requests`] ends, and for an action that
+/// after it. It returns `None` where [`kestrel_protocol::envelope::Envelope::iter_requests`] ends, and for a request that
 /// `rules_version` lacks.
 #[inline(always)]
 pub(super) fn decode_request<'a>(
@@ -23,7 +24,8 @@ pub(super) fn decode_request<'a>(
     request: &mut Request<'a>,
 ) -> Option<(&'a [u8], &'a [u8])> {
     let mut reader = Reader(input);
-    request.session = SessionId(reader.read_u32()?);
+    request.session = SessionKey::read_from(&mut reader)
+        .filter(|key| key.space.get_first_rules_version() <= rules_version)?;
     request.epoch = Epoch(reader.read_u32()?);
     request.number = RequestNumber(reader.read_u64()?);
     request.acknowledged_through = RequestNumber(reader.read_u64()?);
@@ -94,6 +96,7 @@ pub(super) fn encode_executed(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use kestrel_protocol::ids::SessionId;
     use kestrel_protocol::request::Outcome;
 
     fn check_request(input: &[u8], mut request: Request<'static>) {
@@ -116,7 +119,7 @@ mod tests {
             let [session, epoch, number, acknowledged] =
                 [0, 1, 9, 30].map(|offset| u64::MAX >> ((shift + offset) % 64));
             let request = Request {
-                session: SessionId(session as u32),
+                session: SessionId(session as u32).into(),
                 epoch: Epoch(epoch as u32),
                 number: RequestNumber(number),
                 acknowledged_through: RequestNumber(acknowledged),

@@ -16,6 +16,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use kestrel_protocol::message::consensus::compute_results_digest;
 use kestrel_protocol::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
+use kestrel_protocol::session_key::SessionSpace;
 use kestrel_protocol::state_machine::{Authority, Context, EventSink, StateMachine};
 
 /// Requests that are prefetched together. Each pass waits for its last load once per group. See `journal/session-table.md`.
@@ -39,7 +40,7 @@ pub(super) struct Step<'a> {
 }
 
 pub(super) const EMPTY_REQUEST: Request<'_> = Request {
-    session: SessionId(0),
+    session: SessionSpace::Application.to_key(SessionId(0)),
     epoch: Epoch(0),
     number: RequestNumber(0),
     acknowledged_through: RequestNumber(0),
@@ -225,7 +226,7 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
             if let Action::Execute(operation) = step.request.action {
                 S::prepare(
                     step.client_id,
-                    step.request.session,
+                    step.request.session.id,
                     operation,
                     &mut self.operations[operation_count],
                 );
@@ -307,7 +308,7 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
     /// Executes the `operation` of `step` at the next position, consumes that position and writes the outcome.
     #[inline(always)]
     pub fn execute_operation(&mut self, step: &Step<'a>, client: ClientIndex, operation: &'a [u8]) {
-        let context = self.create_context(client, step.request.session, Authority::Client);
+        let context = self.create_context(client, step.request.session.id, Authority::Client);
         self.applied = Some((context, operation));
         self.state.counters.next_position = context.position.next();
         let prepared = &self.operations[step.operation_index];

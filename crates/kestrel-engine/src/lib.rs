@@ -10,6 +10,7 @@ mod approvals;
 mod cache;
 mod capacity;
 mod clients;
+mod closings;
 mod configuration;
 mod encoding;
 mod execution;
@@ -26,6 +27,7 @@ mod result_channel;
 mod rules;
 mod sessions;
 mod snapshot;
+mod stateless;
 mod transitions;
 mod undo;
 pub mod work;
@@ -36,8 +38,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::approvals::APPROVAL_LIFETIME_US;
 use self::approvals::Approvals;
-pub use self::capacity::{RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
+pub use self::capacity::{LEASE_SESSIONS_PER_FIRM_MAX, RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
 use self::clients::{ClientIndex, ClientRegistry};
+pub use self::closings::RECENT_CLOSINGS_MAX;
 pub use self::configuration::{Configuration, ConfigurationState, FirmConfiguration};
 pub use self::pipeline::{ExecutionPipeline, PIPELINED_BYTES_MIN, RegularBatches};
 use self::reply::ReplyWriter;
@@ -180,14 +183,15 @@ impl<S> State<S> {
 
     /// Adds a session that does not exist and has no cached outcomes.
     fn push_session(&mut self, session: Session) -> SessionIndex {
-        self.clients.add_session(session.client, session.id);
+        self.clients.add_session(session.client, session.get_key());
         self.sessions.push_session(session)
     }
 
     /// Removes the last session of the table, which has no cached outcomes.
     fn pop_session(&mut self) -> Session {
         let session = self.sessions.pop_session();
-        self.clients.remove_session(session.client, session.id);
+        self.clients
+            .remove_session(session.client, session.get_key());
         session
     }
 }

@@ -28,7 +28,7 @@ impl<S> State<S> {
 
     pub(super) fn list_sessions(&self, client: ClientIndex, start: SessionId) -> AdminResult {
         let mut remaining = self.clients[client].session_ids.range(start..).map(|&id| {
-            let session = &self.sessions[self.sessions.get_index(client, id)];
+            let session = &self.sessions[self.sessions.get_index(client, id.into())];
             ListedSession {
                 session: id,
                 epoch: session.epoch,

@@ -302,12 +302,12 @@ impl<'a, S: StateMachine, E: EventSink> OperationStage<'a, S, E> {
 
                 S::prepare(
                     client,
-                    request.session,
+                    request.session.id,
                     operation,
                     &mut self.operations[self.calls.len()],
                 );
                 self.calls
-                    .push((client, (*firm)?, request.session, operation));
+                    .push((client, (*firm)?, request.session.id, operation));
                 if self.calls.len() == GROUP_SIZE {
                     self.execute_group(later_bytes + remainder.len())?;
                 }

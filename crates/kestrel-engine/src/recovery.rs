@@ -1,15 +1,44 @@
 //! What the state does after a salvage, which may have lost the end of the history (rule R5).
 
+use serde::{Deserialize, Serialize};
+
 use super::configuration::Configuration;
 use super::execution::BatchExecution;
 use kestrel_protocol::batch::{Batch, BatchKind, RecoveryPoint};
-use kestrel_protocol::ids::{Epoch, RulesVersion, Sequence, Timestamp, View};
+use kestrel_protocol::ids::{ClientId, Epoch, RulesVersion, Sequence, Timestamp, View};
+use kestrel_protocol::session_key::SessionKey;
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
 /// Recoveries that the state lists. A further one replaces the last, and keeps its sequence.
 const RECOVERY_COUNT_MAX: usize = 64;
 /// The epochs that a recovery skips, because the lost history may have used them.
 const SKIPPED_EPOCH_COUNT: u32 = 1 << 22;
+
+/// What the history that a recovery has kept says about sessions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RecoveredSessions {
+    /// The sessions that existed, sorted.
+    survivors: Vec<((ClientId, SessionKey), Epoch)>,
+    /// The highest epoch of each client's closed sessions, sorted.
+    closed_epochs: Vec<(ClientId, Epoch)>,
+    /// The epoch floor of the recovery before, which may have lost any session up to it.
+    previous_floor: Epoch,
+}
+
+fn find_epoch<K: Ord + Copy>(entries: &[(K, Epoch)], key: K) -> Option<Epoch> {
+    let index = entries.binary_search_by_key(&key, |entry| entry.0).ok()?;
+    Some(entries[index].1)
+}
+
+impl RecoveredSessions {
+    /// Returns whether the kept history is known to have opened the session `key` under `epoch`.
+    pub fn has_opened(&self, client: ClientId, key: SessionKey, epoch: Epoch) -> bool {
+        let survivor = find_epoch(&self.survivors, (client, key));
+        // The lost history has raised the epoch of a survivor, and has begun any other session above the closed ones.
+        let epoch_max = survivor.or_else(|| find_epoch(&self.closed_epochs, client));
+        survivor == Some(epoch) || (self.previous_floor < epoch && Some(epoch) <= epoch_max)
+    }
+}
 
 impl Configuration {
     /// Returns the epoch that every new session must exceed.
@@ -56,17 +85,22 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
                 .min(u32::MAX / 2),
         );
 
-        let mut sessions = Vec::from_iter(state.sessions.iter_sessions().map(|session| {
-            (
-                state.clients[session.client].registration.id,
-                session.id,
-                session.epoch,
-            )
-        }));
-        sessions.sort_unstable();
+        let survivors = state.sessions.iter_sessions().map(|session| {
+            let client = state.clients[session.client].registration.id;
+            ((client, session.get_key()), session.epoch)
+        });
+        let mut sessions = RecoveredSessions {
+            survivors: survivors.collect(),
+            closed_epochs: (state.clients.iter_clients())
+                .map(|client| (client.registration.id, client.state.closed_epoch))
+                .collect(),
+            previous_floor: state.configuration.get_epoch_floor(),
+        };
+        sessions.survivors.sort_unstable();
+        sessions.closed_epochs.sort_unstable();
 
         self.update_configuration(|configuration| {
-            configuration.surviving_sessions = sessions.into();
+            configuration.recovered_sessions = sessions.into();
             let recoveries = &mut configuration.recoveries;
             let is_full = recoveries.len() >= RECOVERY_COUNT_MAX;
             let replaced = recoveries.pop_if(|_| is_full);

@@ -187,6 +187,10 @@ impl<S: StateMachine> StateMachine for ResultReader<S> {
         S::is_cancellation(operation, rules_version)
     }
 
+    fn is_read(operation: &[u8], rules_version: RulesVersion) -> bool {
+        S::is_read(operation, rules_version)
+    }
+
     /// The engine asks this just before it executes the operation. If it then does not, the batch is irregular.
     fn classify_work(&self, _: &Context, _: &[u8]) -> WorkClass {
         let entry = self.chunk.entries.get(self.entry_index);

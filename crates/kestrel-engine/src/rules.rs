@@ -33,6 +33,9 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
             .client
             .or_else(|| self.state.clients.find_index(step.client_id));
         let client = client.ok_or(SessionError::UnknownClient)?;
+        if !request.session.space.has_state() {
+            return self.dispatch_stateless(step, client);
+        }
         let session = self
             .state
             .sessions
@@ -40,14 +43,20 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
         if let Action::Open { nonce } = request.action {
             let index = self.open_session(client, session, request, nonce)?;
             let session = &self.state.sessions[index];
-            self.replies.write_outcome(&Outcome::Opened {
-                acknowledged_through: session.get_acknowledged_through(),
-                next_number: session.get_next_number(),
+            let (epoch, next_number) = (session.epoch, session.get_next_number());
+            self.replies.write_outcome(&if epoch == request.epoch {
+                Outcome::Opened {
+                    acknowledged_through: session.get_acknowledged_through(),
+                    next_number,
+                }
+            } else {
+                Outcome::Created { epoch, next_number }
             });
             return Ok(());
         }
 
-        let session = session.ok_or_else(|| self.explain_missing_session(client, request))?;
+        let session = session
+            .ok_or_else(|| self.explain_missing_session(client, request.session, request.epoch))?;
         let current = self.state.sessions[session].epoch;
         if request.epoch != current {
             return Err(SessionError::WrongEpoch { current });
@@ -74,6 +83,7 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
     ) -> Result<(), SessionError> {
         let request = &step.request;
         let identity = self.identify_request(step)?;
+        self.check_space(request)?;
         let next_number = self.state.sessions[session].get_next_number();
         if request.number < next_number {
             return self.write_cached_outcome(session, step, identity);
@@ -88,19 +98,9 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
         }
 
         let offset = self.replies.get_offset();
-        match self.admit_request(client, session, request) {
-            RequestDecision::Execute => self.perform_action(step, client),
-            RequestDecision::Refuse(limit) => {
-                self.replies.write_outcome(&Outcome::OverLimit(limit))
-            }
-            RequestDecision::Defer => {
-                self.replies.write_outcome(&Outcome::RetryLater);
-                return Ok(());
-            }
-            RequestDecision::Throttle => {
-                self.throttle_request(step);
-                return Ok(());
-            }
+        let decision = self.admit_request(client, session, request);
+        if !self.apply_decision(step, client, decision) {
+            return Ok(());
         }
 
         // An administrative operation can close other sessions, which moves this one in the table.
@@ -118,6 +118,28 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
         self.state.clients.add_cached(client, entry);
         self.undo.record_caching(session);
         Ok(())
+    }
+
+    /// Writes the outcome of `decision`, and returns whether it is final.
+    #[inline(always)]
+    pub(super) fn apply_decision(
+        &mut self,
+        step: &Step<'a>,
+        client: ClientIndex,
+        decision: RequestDecision,
+    ) -> bool {
+        match decision {
+            RequestDecision::Execute => self.perform_action(step, client),
+            RequestDecision::Refuse(limit) => {
+                self.replies.write_outcome(&Outcome::OverLimit(limit))
+            }
+            RequestDecision::Defer => self.replies.write_outcome(&Outcome::RetryLater),
+            RequestDecision::Throttle => self.throttle_request(step),
+        }
+        matches!(
+            decision,
+            RequestDecision::Execute | RequestDecision::Refuse(_)
+        )
     }
 
     #[inline(always)]
@@ -208,7 +230,7 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
             Action::Administer(operation) => {
                 self.admin_work_units = AdminOperation::compute_work_units(operation);
                 let result = self
-                    .administer(client, request.session, operation)
+                    .administer(client, request.session.id, operation)
                     .unwrap_or_else(AdminResult::Refused);
                 self.replies
                     .write_outcome(&Outcome::Administered(&codec::encode(&result)));

@@ -8,6 +8,7 @@ use kestrel_memory::{NO_SLOT, SegmentedArray, Slot, SlotIndex, prefetch_line};
 use super::cache::{CachedOutcome, OutcomePool};
 use super::clients::ClientIndex;
 use kestrel_protocol::ids::{Epoch, RequestNumber, SessionId};
+use kestrel_protocol::session_key::{SessionKey, SessionSpace};
 
 /// Entries that fit in a [`Session`] itself. Most sessions have no more in flight.
 const INLINE_ENTRY_COUNT: usize = 3;
@@ -16,6 +17,9 @@ const RING_CAPACITY_MIN: usize = 8;
 /// Unused entries (2 MiB) that all ring buffers together may keep. Below this limit, bursts of busy sessions cause no
 /// allocation.
 const SPARE_CAPACITY_MAX: usize = 1 << 18;
+
+/// Marks a session of `SessionSpace::Lease` in its count of cached outcomes, because its cache line has no other room.
+const LEASE_BIT: u32 = 1 << 31;
 
 /// Index of a session in the table. It changes when another session is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,13 +37,14 @@ impl SessionHint {
 #[repr(align(64))]
 pub(super) struct Session {
     pub client: ClientIndex,
-    pub id: SessionId,
+    id: SessionId,
     pub epoch: Epoch,
     /// Nonce of the `Open` that set `epoch`.
     pub nonce: u64,
     acknowledged_through: RequestNumber,
     /// The outcomes of the requests after `acknowledged_through`.
     cache: ReplyCache,
+    /// It includes [`LEASE_BIT`].
     cached_count: u32,
 }
 
@@ -65,19 +70,27 @@ impl ReplyCache {
 impl Session {
     pub fn new(
         client: ClientIndex,
-        id: SessionId,
+        key: SessionKey,
         epoch: Epoch,
         nonce: u64,
         acknowledged: RequestNumber,
     ) -> Self {
         Self {
             client,
-            id,
+            id: key.id,
             epoch,
             nonce,
             acknowledged_through: acknowledged,
             cache: ReplyCache::EMPTY,
-            cached_count: 0,
+            cached_count: u32::from(key.space == SessionSpace::Lease) * LEASE_BIT,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_key(&self) -> SessionKey {
+        match self.cached_count & LEASE_BIT {
+            0 => self.id.into(),
+            _ => SessionSpace::Lease.to_key(self.id),
         }
     }
 
@@ -86,11 +99,11 @@ impl Session {
     }
 
     pub fn get_next_number(&self) -> RequestNumber {
-        RequestNumber(self.acknowledged_through.0 + u64::from(self.cached_count) + 1)
+        RequestNumber(self.acknowledged_through.0 + self.get_cached_count() as u64 + 1)
     }
 
     pub fn get_cached_count(&self) -> usize {
-        self.cached_count as usize
+        (self.cached_count & !LEASE_BIT) as usize
     }
 
     /// `offset` must be below [`Self::get_cached_count`].
@@ -139,28 +152,28 @@ impl SessionTable {
     }
 
     #[inline(always)]
-    fn compute_hash(&self, client: ClientIndex, id: SessionId) -> u32 {
-        self.index.compute_hash(client.0.into(), id.0.into())
+    fn compute_hash(&self, client: ClientIndex, key: SessionKey) -> u32 {
+        self.index.compute_hash(client.0.into(), key.to_bits())
     }
 
     #[inline(always)]
-    fn holds_session(&self, slot: Slot, client: ClientIndex, id: SessionId) -> bool {
+    fn holds_session(&self, slot: Slot, client: ClientIndex, key: SessionKey) -> bool {
         self.sessions
             .get(slot)
-            .is_some_and(|session| session.client == client && session.id == id)
+            .is_some_and(|session| session.client == client && session.get_key() == key)
     }
 
-    pub fn find_index(&self, client: ClientIndex, id: SessionId) -> Option<SessionIndex> {
+    pub fn find_index(&self, client: ClientIndex, key: SessionKey) -> Option<SessionIndex> {
         self.index
-            .find(self.compute_hash(client, id), |slot| {
-                self.holds_session(slot, client, id)
+            .find(self.compute_hash(client, key), |slot| {
+                self.holds_session(slot, client, key)
             })
             .map(SessionIndex)
     }
 
     /// Returns the index of a session that exists.
-    pub fn get_index(&self, client: ClientIndex, id: SessionId) -> SessionIndex {
-        self.find_index(client, id)
+    pub fn get_index(&self, client: ClientIndex, key: SessionKey) -> SessionIndex {
+        self.find_index(client, key)
             .expect("the client lists only existing sessions")
     }
 
@@ -170,18 +183,18 @@ impl SessionTable {
         &self,
         hint: SessionHint,
         client: ClientIndex,
-        id: SessionId,
+        key: SessionKey,
     ) -> Option<SessionIndex> {
-        if self.holds_session(hint.0, client, id) {
+        if self.holds_session(hint.0, client, key) {
             Some(SessionIndex(hint.0))
         } else {
-            self.find_index(client, id)
+            self.find_index(client, key)
         }
     }
 
     #[inline(always)]
-    pub fn prefetch_bucket(&self, client: ClientIndex, id: SessionId) -> SessionHint {
-        let hash = self.compute_hash(client, id);
+    pub fn prefetch_bucket(&self, client: ClientIndex, key: SessionKey) -> SessionHint {
+        let hash = self.compute_hash(client, key);
         self.index.prefetch(hash);
         SessionHint(hash)
     }
@@ -208,7 +221,7 @@ impl SessionTable {
     /// Prefetches the oldest cached outcome of the session at `index` of [`Self::iter_sessions`], if there is one.
     pub fn prefetch_outcomes(&self, index: usize) {
         if let Some(session) = self.sessions.get(index as Slot)
-            && session.cached_count > 0
+            && session.get_cached_count() > 0
         {
             self.outcomes.prefetch_entry(session.get_cached(0));
         }
@@ -218,7 +231,7 @@ impl SessionTable {
     pub fn push_session(&mut self, session: Session) -> SessionIndex {
         let slot = self.get_count() as Slot;
         self.index
-            .insert(self.compute_hash(session.client, session.id), slot);
+            .insert(self.compute_hash(session.client, session.get_key()), slot);
         self.sessions.push(session);
         SessionIndex(slot)
     }
@@ -230,7 +243,7 @@ impl SessionTable {
             .pop()
             .expect("the caller knows that a session exists");
         self.index.remove(
-            self.compute_hash(session.client, session.id),
+            self.compute_hash(session.client, session.get_key()),
             self.get_count() as Slot,
         );
         self.cache_capacity -=
@@ -245,8 +258,8 @@ impl SessionTable {
             return;
         }
         for (old_slot, new_slot) in [(index.0, last_slot), (last_slot, index.0)] {
-            let Session { client, id, .. } = self.sessions[old_slot];
-            let hash = self.compute_hash(client, id);
+            let session = &self.sessions[old_slot];
+            let hash = self.compute_hash(session.client, session.get_key());
             self.index.remove(hash, old_slot);
             self.index.insert(hash, new_slot);
         }
@@ -259,8 +272,9 @@ impl SessionTable {
     #[inline(always)]
     pub fn push_newest(&mut self, index: SessionIndex, entry: CachedOutcome) {
         let session = self.reserve_entry(index);
+        let count = session.get_cached_count();
         match &mut session.cache {
-            ReplyCache::Inline(entries) => entries[session.cached_count as usize] = entry,
+            ReplyCache::Inline(entries) => entries[count] = entry,
             ReplyCache::Ring(ring) => ring.push_back(entry),
         }
         session.cached_count += 1;

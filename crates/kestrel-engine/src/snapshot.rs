@@ -18,9 +18,10 @@ use super::{Configuration, Counters, Engine, State};
 use kestrel_protocol::cluster::{Cluster, check_limits};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, RulesVersion, SessionId};
+use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, RulesVersion};
 use kestrel_protocol::membership::CONFIGURATION_NUMBER_MAX;
 use kestrel_protocol::request::Outcome;
+use kestrel_protocol::session_key::SessionKey;
 use kestrel_protocol::state_machine::{Mode, StateMachine};
 use kestrel_protocol::varint::write_varint;
 
@@ -43,7 +44,7 @@ struct Header {
 #[derive(Deserialize)]
 struct SessionHeader {
     client: ClientIndex,
-    id: SessionId,
+    key: SessionKey,
     epoch: Epoch,
     nonce: u64,
     acknowledged_through: RequestNumber,
@@ -100,7 +101,7 @@ impl<S: StateMachine> Engine<S> {
             if state.configuration.rules_version >= RulesVersion::V4 {
                 codec::encode_into(&state.configuration.recoveries, output);
                 if !state.configuration.recoveries.is_empty() {
-                    codec::encode_into(&state.configuration.surviving_sessions, output);
+                    codec::encode_into(&state.configuration.recovered_sessions, output);
                 }
             }
             codec::encode_into(&state.work_shares, output);
@@ -110,6 +111,9 @@ impl<S: StateMachine> Engine<S> {
                 if state.configuration.rules_version >= RulesVersion::V3 {
                     codec::encode_into(&client.state.successor, output);
                 }
+                if state.configuration.rules_version >= RulesVersion::V4 {
+                    codec::encode_into(&client.closings, output);
+                }
             }
         }
 
@@ -118,7 +122,7 @@ impl<S: StateMachine> Engine<S> {
             // The fields of a `SessionHeader`. The events wait for this loop, so it avoids the derived encoding.
             for field in [
                 session.client.0.into(),
-                session.id.0.into(),
+                session.get_key().to_bits(),
                 session.epoch.0.into(),
                 session.nonce,
                 session.get_acknowledged_through().0,
@@ -213,7 +217,7 @@ fn restore_configuration(
     if version >= RulesVersion::V4 {
         configuration.recoveries = codec::decode_prefix(input)?;
         if !configuration.recoveries.is_empty() {
-            configuration.surviving_sessions = codec::decode_prefix(input)?;
+            configuration.recovered_sessions = codec::decode_prefix(input)?;
         }
     }
     if configuration.rules_version != version {
@@ -266,6 +270,9 @@ fn restore_clients(
         }
         let index = clients.push_client(*registration);
         clients[index].state = state;
+        if version >= RulesVersion::V4 {
+            clients[index].closings = codec::decode_prefix(input)?;
+        }
     }
     if cluster
         .iter_replicas()
@@ -286,22 +293,30 @@ fn restore_session(
 ) -> Result<(), DecodeError> {
     let SessionHeader {
         client,
-        id,
+        key,
         epoch,
         nonce,
         acknowledged_through,
         cached_count,
     } = codec::decode_prefix(input)?;
     if client.0 as usize >= clients.get_count()
-        || sessions.find_index(client, id).is_some()
+        || !key.space.has_state()
+        || key.space.get_first_rules_version() > version
+        || sessions.find_index(client, key).is_some()
         || acknowledged_through.0 > REQUEST_NUMBER_MAX
     {
         return Err(DecodeError::Invalid(
             "a session of the engine snapshot is repeated or out of range",
         ));
     }
-    let index = sessions.push_session(Session::new(client, id, epoch, nonce, acknowledged_through));
-    clients.add_session(client, id);
+    let index = sessions.push_session(Session::new(
+        client,
+        key,
+        epoch,
+        nonce,
+        acknowledged_through,
+    ));
+    clients.add_session(client, key);
 
     for _ in 0..cached_count {
         let remaining_length = input.len();

@@ -7,6 +7,7 @@ use kestrel_memory::UndoQueue;
 use super::approvals::ApprovalChange;
 use super::cache::{CachedOutcome, OutcomePool};
 use super::clients::{ClientIndex, ClientState};
+use super::closings::Closing;
 use super::sessions::{Session, SessionIndex};
 use super::work::WorkShares;
 use super::{Configuration, Counters, Engine, State};
@@ -35,6 +36,8 @@ pub(super) enum Change {
     },
     /// Holds the index that the session had, and the session without its cached outcomes.
     SessionClosed(SessionIndex, Box<Session>),
+    /// Holds the entry that the closing has evicted.
+    ClosingRecorded(ClientIndex, Option<Box<Closing>>),
     ClientRegistered,
     ClientRevoked(ClientIndex),
     /// Holds the previous key.
@@ -231,6 +234,10 @@ impl<S: StateMachine> State<S> {
             } => {
                 self.sessions[session].epoch = previous_epoch;
                 self.sessions[session].nonce = previous_nonce;
+            }
+            Change::ClosingRecorded(client, evicted) => {
+                let closings = &mut self.clients[client].closings;
+                closings.pop_closing(evicted.map(|closing| *closing));
             }
             Change::ClientRegistered => self.clients.pop_client(),
             Change::ClientRevoked(client) => {

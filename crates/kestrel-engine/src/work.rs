@@ -223,7 +223,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             return false;
         };
         self.add_debt(client, STALL_WORK_UNITS);
-        let context = self.create_context(client, request.session, Authority::Client);
+        let context = self.create_context(client, request.session.id, Authority::Client);
         self.state.state_machine.confirm_stall(&context, operation)
     }
 
@@ -231,7 +231,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         match request.action {
             _ if request.has_expired(self.state.counters.timestamp) => WorkClass::Ordinary,
             Action::Execute(operation) => {
-                let context = self.create_context(client, request.session, Authority::Client);
+                let context = self.create_context(client, request.session.id, Authority::Client);
                 self.state.state_machine.classify_work(&context, operation)
             }
             Action::Administer(_) => WorkClass::Costly,

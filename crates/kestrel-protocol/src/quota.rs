@@ -321,4 +321,8 @@ pub enum ReachedLimit {
         "the firm has exceeded its share of execution over 10 s with large sweeps; an order that could reach over {STALL_WORK_UNITS} orders is refused for another {0} ms"
     )]
     WorkShare(u64),
+    #[error(
+        "the firm has {0} sessions that renew leases, and closing all sessions of a client removes those of its dead processes"
+    )]
+    LeaseSessions(u64),
 }

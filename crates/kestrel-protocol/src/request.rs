@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, Position, RequestNumber, RulesVersion, SessionId, Timestamp};
+use crate::ids::{Epoch, Position, RequestNumber, RulesVersion, Timestamp};
 use crate::quota::ReachedLimit;
+use crate::session_key::SessionKey;
 
 /// Largest operation. A longer one is refused with [`SessionError::Malformed`].
 pub const OPERATION_BYTES_MAX: usize = 256;
@@ -13,7 +14,7 @@ pub const RESULT_BYTES_MAX: usize = 1024;
 /// One request of a session. An envelope's body is a concatenation of encoded requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
-    pub session: SessionId,
+    pub session: SessionKey,
     pub epoch: Epoch,
     pub number: RequestNumber,
     /// The client no longer needs the results up to this number.
@@ -25,6 +26,11 @@ pub struct Request<'a> {
 }
 
 impl Request<'_> {
+    /// Returns the first rules that have this request. Under earlier ones it is malformed, and ends its envelope.
+    pub fn get_first_rules_version(&self) -> RulesVersion {
+        (self.action.get_first_rules_version()).max(self.session.space.get_first_rules_version())
+    }
+
     #[inline(always)]
     pub fn has_expired(&self, batch_timestamp: Timestamp) -> bool {
         self.expiry.is_some_and(|expiry| batch_timestamp > expiry)
@@ -40,7 +46,8 @@ pub enum Action<'a> {
     /// Only applies `acknowledged_through`. It ignores `number` and is exempt from caps.
     Acknowledge,
     /// Opens the session under `epoch`, which must be the successor of the current epoch. For a new session that is
-    /// the highest epoch of the client's closed sessions, so 0 at first.
+    /// the highest epoch of the client's closed sessions, so 0 at first. If only sessions with other keys have raised
+    /// that since, the outcome is `Created`.
     /// A repetition with the same `nonce` succeeds again. It ignores `number` and `acknowledged_through`.
     Open { nonce: u64 },
     /// Executes an encoded administrative operation of a firm.
@@ -93,6 +100,11 @@ pub enum Outcome<'a> {
     Closed,
     /// Not executed, because the client has used its share of execution. It may execute later.
     Throttled,
+    /// Like `Opened`, for a new session that has a later epoch than its `Open` has named.
+    Created {
+        epoch: Epoch,
+        next_number: RequestNumber,
+    },
 }
 
 impl Outcome<'_> {
@@ -133,7 +145,7 @@ pub enum SessionError {
     Suspended,
     #[error("{0}; close unused sessions")]
     OverQuota(ReachedLimit),
-    /// The session is from before a recovery and does not exist. The client also concludes this itself,
+    /// The session is from before a recovery, does not exist, and is not known to be closed. The client also concludes this itself,
     /// from an epoch or a next request number that has gone back.
     #[error(
         "the cluster has lost completed requests of the session, as `kestrel data recover` can; resume it and reconcile its orders"

@@ -166,6 +166,11 @@ pub trait StateMachine: Sized + Send + 'static {
     /// when the client has no room for further results.
     fn is_cancellation(operation: &[u8], rules_version: RulesVersion) -> bool;
 
+    /// Returns whether `operation` changes no state, so that it needs no session and may execute repeatedly.
+    fn is_read(_operation: &[u8], _rules_version: RulesVersion) -> bool {
+        false
+    }
+
     /// Returns whether a quorum's operation `executed` alters the state to which `pending` applies. From rules version 4 on,
     /// the engine then discards the approvals of `pending`.
     fn supersedes(_executed: &[u8], _pending: &[u8], _rules_version: RulesVersion) -> bool {

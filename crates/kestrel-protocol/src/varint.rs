@@ -70,7 +70,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn read_varint<const BITS: u32>(&mut self) -> Option<u64> {
+    pub(crate) fn read_varint<const BITS: u32>(&mut self) -> Option<u64> {
         if let Some(word) = self.0.first_chunk().copied().map(u64::from_le_bytes)
             && BITS == u64::BITS
             && word as u8 >= CONTINUATION_BIT

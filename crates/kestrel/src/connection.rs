@@ -29,8 +29,6 @@ use crate::describe::describe_result;
 /// The default session is this plus the client id. Applications count their sessions from 0, and opening one of
 /// theirs would shut them out of it.
 const DEFAULT_SESSION_BASE: u32 = 1_000_000_000;
-/// The session of the commands that only read. Resuming another one would acknowledge its results.
-const READER_SESSION: SessionId = SessionId(3_141_592_653);
 /// A command waits this many times `--timeout` for the other commands of its key, each of which sends several requests.
 const LOCK_TIMEOUT_FACTOR: u32 = 6;
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(2);
@@ -69,43 +67,23 @@ pub struct FirmArguments {
 
 impl ClientArguments {
     pub fn get_session_id(&self) -> SessionId {
-        self.session
-            .map_or(self.get_default_session_id(), SessionId)
-    }
-
-    fn get_default_session_id(&self) -> SessionId {
-        SessionId(DEFAULT_SESSION_BASE.wrapping_add(self.client))
+        SessionId(
+            self.session
+                .unwrap_or(DEFAULT_SESSION_BASE.wrapping_add(self.client)),
+        )
     }
 
     /// Resumes the session. Its recovered results are acknowledged with the next one, or once they have been reported.
     pub fn connect(&self) -> anyhow::Result<Connection> {
-        match self.connect_session(self.get_session_id()) {
-            Err(error) if is_session_limit(&error) => {
-                // The session of earlier reads may hold the last share of the quota.
-                let closing = self
-                    .connect_session(READER_SESSION)
-                    .and_then(|reader| reader.close_session());
-                closing.map_err(|_| error)?;
-                self.connect_session(self.get_session_id())
-            }
-            result => result,
-        }
+        self.connect_session(Some(self.get_session_id()))
     }
 
-    /// Connects for reads. If a session limit refuses their session, it resumes the default one, and leaves its notes.
+    /// Connects for reads, which need no session.
     pub fn connect_reader(&self) -> anyhow::Result<Connection> {
-        let mut connection = match self.connect_session(READER_SESSION) {
-            Err(error) if is_session_limit(&error) => {
-                self.connect_session(self.get_default_session_id())?
-            }
-            result => result?,
-        };
-        connection.is_reader = true;
-        connection.handle_recovered_results(|_| connection.session.get_id() == READER_SESSION);
-        Ok(connection)
+        self.connect_session(None)
     }
 
-    fn connect_session(&self, session: SessionId) -> anyhow::Result<Connection> {
+    fn connect_session(&self, session: Option<SessionId>) -> anyhow::Result<Connection> {
         let (directory, config) = self.common.directory.load()?;
         let client = ClientId(self.client);
         let key = directory.load_client_key(&config, client)?;
@@ -165,7 +143,7 @@ impl FirmArguments {
             }
             result => result?,
         };
-        let identity = (ClientId::from_firm(firm), SessionId(0));
+        let identity = (ClientId::from_firm(firm), Some(SessionId(0)));
         let connection = Connection::open(
             config,
             identity,
@@ -176,10 +154,6 @@ impl FirmArguments {
         connection.report_recovered_results();
         Ok(connection)
     }
-}
-
-fn is_session_limit(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(Error::is_session_limit)
 }
 
 fn is_read_result(result: &OperationResult) -> bool {
@@ -200,23 +174,28 @@ fn is_read_result(result: &OperationResult) -> bool {
     )
 }
 
+/// Returns `None` for the encoded `result` of a read.
+fn describe_change(result: &[u8]) -> Option<String> {
+    let result = codec::decode(result)
+        .ok()
+        .filter(|result| !is_read_result(result));
+    Some(describe_result(&result?))
+}
+
 /// Returns `None` for a read, and for a request that has not executed.
 fn describe_recovered_result(response: &Response) -> Option<String> {
     if let Some(position) = response.position {
-        let result = describe_result(
-            &response
-                .decode()
-                .ok()
-                .filter(|result| !is_read_result(result))?,
-        );
+        let result = describe_change(&response.result)?;
         return Some(format!("completed at position {position}: {result}"));
     }
     Some(match response.decode().ok()? {
         AdminResult::Refused(error) => format!("was refused: {error}"),
-        AdminResult::Executed { result } => format!(
-            "completed: {}",
-            describe_result(&codec::decode(&result).ok()?)
-        ),
+        AdminResult::Executed { result } => format!("completed: {}", describe_change(&result)?),
+        AdminResult::Quotas { .. }
+        | AdminResult::ClientKey(_)
+        | AdminResult::Clients { .. }
+        | AdminResult::Sessions { .. }
+        | AdminResult::Approvals { .. } => return None,
         _ => "completed: accepted".to_owned(),
     })
 }
@@ -238,7 +217,7 @@ fn lock_key_file(path: &Path, timeout: Duration) -> anyhow::Result<File> {
     })??)
 }
 
-/// An open session with blocking calls. Dropping it acknowledges the results, except one that could not be written.
+/// An open session with blocking calls. Dropping it acknowledges the results, except one that has not been written.
 pub struct Connection {
     pub config: ClusterConfig,
     pub session: Session,
@@ -259,9 +238,10 @@ impl Connection {
         self.client.get_id()
     }
 
+    /// Without a `session_id`, the connection only reads.
     fn open(
         config: ClusterConfig,
-        (client_id, session_id): (ClientId, SessionId),
+        (client_id, session_id): (ClientId, Option<SessionId>),
         key: SecretKey,
         key_path: &Path,
         timeout: Duration,
@@ -286,8 +266,10 @@ impl Connection {
             Arc::new(key),
             options,
         )?;
-        let session =
-            runtime.block_on(client.resume_session(session_id, Acknowledgement::Explicit));
+        let session = match session_id {
+            Some(id) => runtime.block_on(client.resume_session(id, Acknowledgement::Explicit)),
+            None => runtime.block_on(client.open_reader(timeout)),
+        };
         // Whatever becomes of the opening, the command's own request has not been sent.
         let session = session.map_err(|error| match error {
             Error::OutcomeUnknown { cause, .. } => anyhow::Error::new(cause),
@@ -300,7 +282,10 @@ impl Connection {
             } else {
                 format!(" ({})", status.describe_quorum())
             };
-            format!("cannot resume session {session_id} of client {client_id}{hint}")
+            match session_id {
+                Some(id) => format!("cannot resume session {id} of client {client_id}{hint}"),
+                None => format!("cannot read as client {client_id}{hint}"),
+            }
         })?;
         Ok(Self {
             config,
@@ -308,7 +293,7 @@ impl Connection {
             client,
             runtime,
             timeout,
-            is_reader: false,
+            is_reader: session_id.is_none(),
             _key_lock: key_lock,
             latest_number: Cell::new(RequestNumber(0)),
             has_unreported_result: Cell::new(false),
@@ -318,21 +303,17 @@ impl Connection {
     /// Prints a note for each result that an interrupted command did not deliver, and then acknowledges them.
     /// A note that cannot be written is left to the next command, so that a full log blocks no cancel.
     pub fn report_recovered_results(&self) {
-        self.handle_recovered_results(|note| Destination::Notices.write_text(note).is_ok());
-    }
-
-    /// Acknowledges the recovered results up to the first for whose note `write_note` returns false.
-    fn handle_recovered_results(&self, write_note: impl Fn(String) -> bool) {
         for response in self.session.get_recovered() {
             let number = response.number;
-            if let Some(description) = describe_recovered_result(response)
-                && !write_note(format!(
-                    "note: the earlier request {number} {description}\n"
-                ))
-            {
-                return self.has_unreported_result.set(true);
+            if let Some(description) = describe_recovered_result(response) {
+                let note = format!("note: the earlier request {number} {description}\n");
+                if Destination::Notices.write_text(note).is_err() || delivery::has_deferred_text() {
+                    self.has_unreported_result.set(true);
+                }
             }
-            self.session.acknowledge(number);
+            if !self.has_unreported_result() {
+                self.session.acknowledge(number);
+            }
         }
     }
 
@@ -343,7 +324,6 @@ impl Connection {
         options: RequestOptions,
     ) -> anyhow::Result<Response> {
         self.release_result();
-        self.check_read_capacity(1)?;
         let mut pending = self.session.submit_with(operation, options)?;
         let result = self.runtime.block_on(pending.wait(self.timeout));
         if let Err(error @ Error::OutcomeUnknown { .. }) = result {
@@ -355,22 +335,6 @@ impl Connection {
             delivery::record_result();
         }
         Ok(result?)
-    }
-
-    /// Refuses reads that would leave less than half of the window to the session's orders.
-    fn check_read_capacity(&self, request_count: usize) -> anyhow::Result<()> {
-        if self.is_reader
-            && self.has_unreported_result()
-            && let Some(first) = self.session.get_recovered().first()
-        {
-            let limits = self.config.cluster.get_latest_membership().limits;
-            let held_count = self.session.get_next_number().0 - first.number.0;
-            anyhow::ensure!(
-                held_count + request_count as u64 <= u64::from(limits.session_window / 2),
-                "the sessions quota is full, and the default session holds the note of an earlier request; run `kestrel order resume` first"
-            );
-        }
-        Ok(())
     }
 
     fn release_result(&self) {
@@ -389,7 +353,6 @@ impl Connection {
         operations: &[impl Operation],
     ) -> anyhow::Result<Vec<R>> {
         self.release_result();
-        self.check_read_capacity(operations.len())?;
         let responses = self
             .runtime
             .block_on(self.session.execute_queries(operations))?;
@@ -423,7 +386,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        if !delivery::has_undelivered_result() {
+        if !delivery::has_undelivered_result() && !delivery::has_deferred_text() {
             self.release_result();
         }
         self.runtime.block_on(self.client.close());

@@ -31,14 +31,14 @@ fn lock_state() -> MutexGuard<'static, State> {
 }
 
 impl Destination {
-    fn may_block(self, text: &str) -> bool {
+    fn is_full(self) -> bool {
         let mut descriptor = libc::pollfd {
             fd: self as libc::c_int,
             events: libc::POLLOUT,
             revents: 0,
         };
         // SAFETY: `descriptor` is one valid `pollfd`.
-        text.len() > libc::PIPE_BUF || unsafe { libc::poll(&raw mut descriptor, 1, 0) } == 0
+        unsafe { libc::poll(&raw mut descriptor, 1, 0) == 0 }
     }
 
     fn write_now(self, text: &str) -> io::Result<()> {
@@ -56,9 +56,11 @@ impl Destination {
         }
     }
 
+    /// It succeeds for text that only waits in memory. See [`has_deferred_text`].
     pub fn write_text(self, text: String) -> io::Result<()> {
         let mut state = lock_state();
-        if !state.deferred.is_empty() || state.is_key_locked && self.may_block(&text) {
+        let may_block = || text.len() > libc::PIPE_BUF || self.is_full();
+        if !state.deferred.is_empty() || state.is_key_locked && may_block() {
             state.deferred.push((self, text));
             return Ok(());
         }
@@ -69,6 +71,11 @@ impl Destination {
 
 pub fn set_key_locked(is_key_locked: bool) {
     lock_state().is_key_locked = is_key_locked;
+}
+
+/// Returns whether text is unwritten, so that its result must not be acknowledged.
+pub fn has_deferred_text() -> bool {
+    !lock_state().deferred.is_empty()
 }
 
 /// Call it when the command has ended.

@@ -1,14 +1,8 @@
 //! Checks that the symbols of a filter can match anything.
 
-use std::ops::RangeInclusive;
-
 use anyhow::bail;
 use kestrel_book::{BookConfiguration, Operation, OperationResult, RejectReason, Symbol};
-use kestrel_client::{Acknowledgement, Client, Session, SessionId};
-use rand::Rng;
-
-/// The check opens a random one of these sessions and closes it again, so it takes no session over.
-const TEMPORARY_SESSIONS: RangeInclusive<u32> = 3_000_000_000..=u32::MAX;
+use kestrel_client::{Client, Session};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Listing {
@@ -63,8 +57,9 @@ async fn read_findings(
     book: &BookConfiguration,
     symbols: &[Symbol],
 ) -> anyhow::Result<Vec<Finding>> {
-    let id = SessionId(rand::rngs::OsRng.gen_range(TEMPORARY_SESSIONS));
-    let session = client.open_session(id, Acknowledgement::OnDelivery).await?;
+    let session = client
+        .open_reader(client.get_options().request_timeout)
+        .await?;
 
     let mut findings = Vec::new();
     for &symbol in symbols {
@@ -80,7 +75,6 @@ async fn read_findings(
         }
     }
 
-    session.close().await?;
     Ok(findings)
 }
 
@@ -94,7 +88,7 @@ async fn read_listing(
         bids_below: None,
         asks_above: None,
     };
-    Ok(match session.execute(&operation).await?.decode()? {
+    Ok(match session.execute_query(&operation).await?.decode()? {
         OperationResult::Rejected(RejectReason::UnknownSymbol) => Listing::Unlisted,
         OperationResult::Depth(depth)
             if book.accepts_any_symbol && depth.bids.is_empty() && depth.asks.is_empty() =>

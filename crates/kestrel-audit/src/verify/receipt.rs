@@ -152,7 +152,7 @@ pub fn read_receipt(cluster: &Cluster, path: &Path) -> Result<ReceiptReport> {
     Ok(ReceiptReport {
         path: path.to_owned(),
         client: verified.client,
-        session: verified.request.session,
+        session: verified.request.session.id,
         number: verified.request.number,
         point: verified.statement.point,
         proof: receipt.proof.clone(),

@@ -7,6 +7,7 @@ use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ClientId, Position, RequestNumber, RulesVersion, Sequence, SessionId};
 use kestrel_protocol::request::{Action, Outcome};
+use kestrel_protocol::session_key::SessionSpace;
 
 use super::HistoryStart;
 use super::receipt::{OperationEvidence, RECEIPT_KIND, ReceiptOutcome, ReceiptReport};
@@ -101,9 +102,12 @@ impl ReceiptSearch {
     }
 
     pub fn observe_request(&mut self, observed: &RequestOutcome<'_>) {
+        if observed.request.session.space != SessionSpace::Application {
+            return;
+        }
         let request = RequestId {
             client: observed.client,
-            session: observed.request.session,
+            session: observed.request.session.id,
             number: observed.request.number,
         };
         let (key, operation, result) = match (observed.request.action, observed.outcome) {

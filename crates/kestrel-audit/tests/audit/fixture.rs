@@ -78,7 +78,7 @@ fn create_store(cluster: &Arc<Cluster>, replica: ReplicaId, path: &Path) -> Stor
 /// Returns the request `number` of session 1, which acknowledges nothing.
 pub fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
     codec::encode(&Request {
-        session: SessionId(1),
+        session: SessionId(1).into(),
         epoch: Epoch(1),
         number: RequestNumber(number),
         acknowledged_through: RequestNumber(0),

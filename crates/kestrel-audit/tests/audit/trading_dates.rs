@@ -220,7 +220,7 @@ fn expiries_of_one_run_pass_through_the_stages_in_parts() {
         let mut order = NewOrder::new(ClientOrderId(number), symbol, Side::Buy, price, Quantity(1));
         order.time_in_force = "day".parse().unwrap();
         codec::encode(&Request {
-            session: SessionId(1),
+            session: SessionId(1).into(),
             epoch: Epoch(1),
             number: RequestNumber(number),
             acknowledged_through: RequestNumber(number - 1),

@@ -5,7 +5,7 @@ use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink};
 
 use super::MarketChange;
 use super::bands::BandHistory;
-use super::state::{Control, SymbolState};
+use super::state::{Control, LeaseEnding, SymbolState};
 use crate::book::{Book, Call};
 use crate::matching::require;
 use crate::{
@@ -37,7 +37,11 @@ impl Book {
                 return Ok(self.list_sessions(context.client, start));
             }
             MarketOperation::ArmSessionLease { session, .. }
-                if self.check_session_lease(context.client, session).is_ok() =>
+                if (self
+                    .store
+                    .market
+                    .get_control((context.client, Some(session))))
+                .is_armed() =>
             {
                 return Ok(OperationResult::SessionLeaseExtended);
             }
@@ -48,13 +52,17 @@ impl Book {
             | MarketOperation::ArmSessionLease {
                 session,
                 timeout_us,
-            } => return self.renew_session_lease(call, session, timeout_us),
+            } => return self.renew_session_lease(call, session, timeout_us, None),
             MarketOperation::ExtendSessionLease {
                 session,
                 timeout_us,
             } => {
                 self.check_session_lease(context.client, session)?;
-                return self.renew_session_lease(call, session, timeout_us);
+                let control = self
+                    .store
+                    .market
+                    .get_control((context.client, Some(session)));
+                return self.renew_session_lease(call, session, timeout_us, control.lease_ending);
             }
             MarketOperation::EndSessionLease {
                 session,
@@ -62,6 +70,10 @@ impl Book {
             } => {
                 self.end_session_lease(call, session, cancels_orders)?;
             }
+            MarketOperation::BeginLeaseEnding {
+                session,
+                cancels_orders,
+            } => self.begin_lease_ending(call, session, cancels_orders)?,
             MarketOperation::SetKillSwitch {
                 session,
                 is_engaged,
@@ -156,6 +168,7 @@ impl Book {
         call: &mut Call<impl EventSink>,
         session: SessionId,
         timeout_us: u64,
+        lease_ending: Option<LeaseEnding>,
     ) -> Result<OperationResult, RejectReason> {
         let clock = self.store.market.clock;
         let timeout_us = timeout_us
@@ -167,11 +180,12 @@ impl Book {
             .get_control((call.context.client, Some(session)));
         let control = Control {
             lease_deadline_us: Some(clock.elapsed_us.saturating_add(timeout_us)),
+            lease_ending,
             ..previous
         };
         self.store_control(call.context, Some(session), control)?;
 
-        if previous.lease_deadline_us.is_some() && call.context.rules_version >= RulesVersion::V3 {
+        if previous.is_armed() && call.context.rules_version >= RulesVersion::V3 {
             return Ok(OperationResult::SessionLeaseExtended);
         }
         Ok(OperationResult::Applied)
@@ -188,8 +202,33 @@ impl Book {
             .market
             .get_control((call.context.client, Some(session)));
         control.lease_deadline_us = None;
+        control.lease_ending = None;
         if cancels_orders {
             control.removal.get_or_insert(CancelReason::Disconnect);
+        }
+        self.store_control(call.context, Some(session), control)?;
+        if cancels_orders {
+            self.begin_removal(call, Some(session));
+        }
+        Ok(())
+    }
+
+    fn begin_lease_ending(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        session: SessionId,
+        cancels_orders: bool,
+    ) -> Result<(), RejectReason> {
+        let market = &self.store.market;
+        let mut control = market.get_control((call.context.client, Some(session)));
+        if cancels_orders {
+            let deadline_us =
+                (market.clock.elapsed_us).saturating_add(market.clock.lease_timeout_min_us);
+            control.lease_deadline_us.get_or_insert(deadline_us);
+            control.lease_ending = Some(LeaseEnding::CancelsOrders);
+            control.removal.get_or_insert(CancelReason::Disconnect);
+        } else if control.is_armed() {
+            control.lease_ending = Some(LeaseEnding::KeepsOrders);
         }
         self.store_control(call.context, Some(session), control)?;
         if cancels_orders {

@@ -4,6 +4,7 @@ use kestrel_protocol::ids::{RulesVersion, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use super::state::Clock;
+use super::state::LeaseEnding;
 use super::{MarketChange, compute_removal_budget};
 use crate::book::{Book, Call};
 use crate::{CancelReason, EventKind, MarketStatus};
@@ -114,7 +115,9 @@ impl Book {
             budget -= 1;
             let mut control = self.store.market.get_control(scope);
             control.lease_deadline_us = None;
-            control.removal.get_or_insert(CancelReason::Disconnect);
+            if control.lease_ending.take() != Some(LeaseEnding::KeepsOrders) {
+                control.removal.get_or_insert(CancelReason::Disconnect);
+            }
             self.change_market(MarketChange::Control(scope, control));
         }
     }

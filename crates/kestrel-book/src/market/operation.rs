@@ -90,6 +90,13 @@ pub enum MarketOperation {
         session: SessionId,
         timeout_us: u64,
     },
+    /// Has the effect of `EndSessionLease` also on the session's orders that are still in flight, until that operation, an
+    /// arming or a lapse. With `cancels_orders` the book refuses every new order meanwhile. Without it, `needs_lease` refuses
+    /// none, and the lapse cancels none. `ExtendSessionLease` delays that lapse. It needs rules version 4.
+    BeginLeaseEnding {
+        session: SessionId,
+        cancels_orders: bool,
+    },
 }
 
 impl MarketOperation {
@@ -108,6 +115,7 @@ impl MarketOperation {
             Self::RenewSessionLease { .. }
             | Self::ExtendSessionLease { .. }
             | Self::ArmSessionLease { .. }
+            | Self::BeginLeaseEnding { .. }
             | Self::EndSessionLease { .. } => authority == Authority::Client,
             Self::SetClientRules(_) | Self::SetDropCopy(_) => {
                 matches!(authority, Authority::Firm(_))

@@ -5,6 +5,7 @@ use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::EventSink;
 
 use super::Expiry;
+use super::state::LeaseEnding;
 use super::state::list_scopes;
 use crate::book::{Book, Call};
 use crate::matching::{Prevention, Reach, require};
@@ -45,6 +46,12 @@ impl Book {
         if order.needs_lease {
             self.check_session_lease(call.context.client, call.context.session)?;
         }
+        let scope = (call.context.client, Some(call.context.session));
+        require(
+            !market.blocked_scopes.contains(&scope)
+                || market.get_control(scope).lease_ending != Some(LeaseEnding::CancelsOrders),
+            RejectReason::LeaseLapsed,
+        )?;
         self.check_trading_is_allowed(call)?;
 
         let terms = Terms {

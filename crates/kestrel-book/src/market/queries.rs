@@ -97,7 +97,7 @@ impl Book {
                     .count_session_orders(Owner { client, session }, None)
                     as u32,
                 kill_switch: control.kill_switch,
-                has_lease: control.lease_deadline_us.is_some(),
+                has_lease: control.is_armed(),
             }
         });
         let sessions = Vec::from_iter(page);

@@ -26,6 +26,13 @@ pub fn list_scopes(owner: Owner) -> [Scope; 2] {
     [(owner.client, None), (owner.client, Some(owner.session))]
 }
 
+/// What `MarketOperation::BeginLeaseEnding` has made of a lease.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseEnding {
+    KeepsOrders,
+    CancelsOrders,
+}
+
 /// What restricts the orders of one [`Scope`].
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Control {
@@ -35,6 +42,9 @@ pub struct Control {
     pub lease_deadline_us: Option<u64>,
     /// Set while the scope's orders await removal.
     pub removal: Option<CancelReason>,
+    /// It is set only together with `lease_deadline_us`. Snapshots hold it apart, from rules version 4 on.
+    #[serde(skip)]
+    pub lease_ending: Option<LeaseEnding>,
 }
 
 impl Control {
@@ -43,7 +53,13 @@ impl Control {
     }
 
     fn is_blocking(&self) -> bool {
-        self.kill_switch != KillSwitch::Released || self.removal.is_some()
+        self.kill_switch != KillSwitch::Released
+            || self.removal.is_some()
+            || self.lease_ending == Some(LeaseEnding::CancelsOrders)
+    }
+
+    pub fn is_armed(&self) -> bool {
+        self.lease_deadline_us.is_some() && self.lease_ending.is_none()
     }
 }
 
@@ -308,6 +324,10 @@ impl Market {
         if version >= RulesVersion::V4 {
             codec::encode_into(&self.past_dates, output);
             codec::encode_into(&(self.former_copy_firms, &self.symbol_sets), output);
+            let controls = self.controls.iter();
+            let endings =
+                controls.filter_map(|(scope, control)| Some((scope, control.lease_ending?)));
+            codec::encode_into(&BTreeMap::from_iter(endings), output);
         }
     }
 
@@ -341,6 +361,11 @@ impl Market {
         if version >= RulesVersion::V4 {
             market.past_dates = codec::decode_prefix(input)?;
             (market.former_copy_firms, market.symbol_sets) = codec::decode_prefix(input)?;
+            for (scope, ending) in codec::decode_prefix::<BTreeMap<Scope, LeaseEnding>>(input)? {
+                let mut control = market.get_control(scope);
+                control.lease_ending = control.lease_deadline_us.and(Some(ending));
+                market.replace_control(scope, control);
+            }
         }
         market.apply_change(MarketChange::Rules(Box::new(image.rules)));
         Ok(market)

@@ -299,21 +299,22 @@ async fn label_lookups_end_no_lease_among_sessions_with_round_ids() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: another process's session ends the lease")]
-async fn known_issue_session_with_the_id_of_the_renewals_ends_the_lease() {
+async fn no_session_of_an_application_ends_a_lease() {
     let fixture = Fixture::start(|_| {});
     let (client, session) = fixture.open_session().await;
     let lease = arm_lease(&client, &session).await;
-    let colliding_id = SessionId(session.get_id().0.wrapping_add(2_654_435_769));
     let other_process = connect_with_backlog(&fixture, 1);
-    other_process
-        .open_session(colliding_id, Acknowledgement::OnDelivery)
-        .await
-        .unwrap();
-    assert!(
-        lease.end(false).await.is_ok(),
-        "known issue: another process's session ends the lease"
-    );
+
+    for offset in [0, 2_654_435_769] {
+        let id = SessionId(session.get_id().0.wrapping_add(offset));
+        let session = other_process
+            .open_session(id, Acknowledgement::OnDelivery)
+            .await
+            .unwrap();
+        session.close().await.unwrap();
+    }
+
+    assert_eq!(lease.end(false).await, Ok(()));
 }
 
 /// Returns a session, and another one of its client, under a log quota of about 130 requests of `submit_backlog` per second.
@@ -351,76 +352,129 @@ async fn delayed_canceling_ending_keeps_a_later_order() {
     assert_eq!(session.cancel_orders(None, None).await, Ok(1));
 }
 
-#[tokio::test]
-async fn canceling_ending_behind_unprotected_requests_keeps_the_lease_and_refuses_orders() {
-    let fixture = Fixture::start(|_| {});
-    let (client, session, observer) = open_throttled_sessions(&fixture).await;
-    session.execute(&create_order(1)).await.unwrap();
-    submit_backlog(&session, 4000);
-    drop(arm_lease(&client, &session).await.end(true));
-    // Each round trip waits for a part of the backlog, so one result must show both the cancellation and the lease.
-    let operation = MarketOperation::ListSessions {
-        start: session.get_id(),
-    };
-    let cancellation = async {
-        loop {
-            let result = observer
-                .execute(&operation)
-                .await
-                .unwrap()
-                .get_book_result();
-            if let Ok(OperationResult::Sessions { sessions, .. }) = result
-                && sessions
-                    .iter()
-                    .any(|entry| entry.has_lease && entry.order_count == 0)
-            {
-                break;
-            }
-        }
-    };
-    tokio::time::timeout(TIMEOUT, cancellation).await.unwrap();
-
-    let error = session.submit(&create_order(2)).err();
-    assert_eq!(
-        error,
-        Some(NotSent::LeaseLost(session.get_id(), LeaseLoss::Lapsed).into())
-    );
+/// Submits orders until a result quota of 1,024 and its reserve are full, and 720 more, which it defers.
+async fn fill_result_quota(session: &Session) -> Vec<kestrel_client::Pending> {
+    let mut requests =
+        Vec::from_iter((0..2000).map(|id| session.submit(&create_order(id)).unwrap()));
+    // The last outcome of the reserve.
+    requests[1279].peek_result(TIMEOUT).await.unwrap_err();
+    requests
 }
 
-/// Ends a lease behind more unreceived orders than the result quota holds, and returns how many of them are rejected.
-async fn end_lease_at_result_quota() -> usize {
+/// Returns how many of `requests` the book has accepted, and how many it has refused with `LeaseLapsed`.
+async fn count_results(requests: Vec<kestrel_client::Pending>) -> (usize, usize) {
+    let mut counts = (0, 0);
+    for pending in requests {
+        match pending
+            .await
+            .and_then(|response| response.get_order_result())
+        {
+            Ok(_) => counts.0 += 1,
+            Err(Error::Rejected(Rejection::Book(RejectReason::LeaseLapsed))) => counts.1 += 1,
+            Err(Error::Rejected(Rejection::OverLimit(_))) => {}
+            Err(error) => panic!("{error}"),
+        }
+    }
+    counts
+}
+
+#[tokio::test]
+async fn ending_at_a_result_quota_returns_and_gets_no_deferred_order_refused() {
     let fixture = Fixture::start(|_| {});
     set_client_quota(&fixture, Resource::CachedResults, 1024).await;
     let (client, session) = fixture.open_session().await;
     let lease = arm_lease(&client, &session).await;
-    let requests = Vec::from_iter((0..2000).map(|id| session.submit(&create_order(id)).unwrap()));
+    let requests = fill_result_quota(&session).await;
+
     assert_eq!(lease.end(false).await, Ok(()));
 
-    let mut rejected_count = 0;
-    for pending in requests {
-        rejected_count += usize::from(
-            pending
-                .await
-                .and_then(|response| response.get_order_result())
-                .is_err(),
-        );
-    }
-    rejected_count
-}
-
-#[tokio::test]
-async fn ending_does_not_wait_for_orders_that_a_result_quota_defers() {
-    assert!(end_lease_at_result_quota().await < 2000);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: orders beyond the quota are rejected")]
-async fn known_issue_ending_at_a_result_quota_gets_the_deferred_orders_rejected() {
-    assert_eq!(
-        end_lease_at_result_quota().await,
-        0,
-        "known issue: orders beyond the quota are rejected"
+    let (accepted_count, refused_count) = count_results(requests).await;
+    assert!(
+        accepted_count > 1024 && refused_count == 0,
+        "{accepted_count} and {refused_count}"
     );
+    wait_for_lease_state(&session, false).await;
+}
+
+#[tokio::test]
+async fn arming_does_not_wait_for_the_orders_of_an_ending_that_keeps_them() {
+    let fixture = Fixture::start(|_| {});
+    set_client_quota(&fixture, Resource::CachedResults, 1024).await;
+    let (client, session) = fixture.open_session().await;
+    let lease = arm_lease(&client, &session).await;
+    let requests = fill_result_quota(&session).await;
+    lease.end(false).await.unwrap();
+
+    let lease = arm_lease(&client, &session).await;
+
+    assert_eq!(count_results(requests).await.1, 0);
+    let response = session.execute(&create_order(2000)).await.unwrap();
+    response.get_order_result().unwrap();
+    assert_eq!(lease.get_loss(), None);
+}
+
+#[tokio::test]
+async fn canceling_ending_refuses_orders_from_before_the_arming_and_keeps_a_later_one() {
+    let fixture = Fixture::start(|_| {});
+    set_client_quota(&fixture, Resource::CachedResults, 1024).await;
+    let (client, session) = fixture.open_session().await;
+    let requests = fill_result_quota(&session).await;
+
+    assert_eq!(arm_lease(&client, &session).await.end(true).await, Ok(()));
+
+    let later_order = session.submit(&create_order(2000)).unwrap();
+    let (accepted_count, refused_count) = count_results(requests).await;
+    assert!(
+        accepted_count == 1024 && refused_count > 0,
+        "{accepted_count} and {refused_count}"
+    );
+    later_order.await.unwrap().get_order_result().unwrap();
+    assert_eq!(session.cancel_orders(None, None).await, Ok(1));
+}
+
+#[tokio::test]
+async fn arming_protects_the_orders_that_wait_for_the_window() {
+    let fixture = Fixture::start(|_| {});
+    let client = connect_with_backlog(&fixture, 10_000);
+    let session = client
+        .open_session(SessionId(7), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    let window = u64::from(client.get_cluster().get_limits().session_window);
+    let mut requests =
+        Vec::from_iter((0..=window).map(|id| session.submit(&create_order(id)).unwrap()));
+    requests[window as usize - 1]
+        .peek_result(TIMEOUT)
+        .await
+        .unwrap();
+
+    drop(arm_lease(&client, &session).await);
+    let other = client
+        .open_session(SessionId(8), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    let ending = MarketOperation::EndSessionLease {
+        session: session.get_id(),
+        cancels_orders: true,
+    };
+    other.execute(&ending).await.unwrap();
+
+    assert_eq!(count_results(requests).await, (window as usize, 1));
+}
+
+#[tokio::test]
+async fn closing_client_finishes_an_ending_that_has_begun() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session, _) = open_throttled_sessions(&fixture).await;
+    let lease = arm_lease(&client, &session).await;
+    session.execute(&create_order(1)).await.unwrap();
+    submit_backlog(&session, 400);
+
+    drop(lease.end(true));
+    client.close().await;
+
+    let (_client, session) = fixture.open_session().await;
+    assert_eq!(session.cancel_orders(None, None).await, Ok(0));
 }
 
 #[tokio::test]

@@ -332,47 +332,26 @@ async fn listing_succeeds_at_a_full_session_quota() {
 }
 
 #[tokio::test]
-async fn label_lookups_share_one_session_which_closes_for_an_opening() {
-    let fixture = Fixture::start(|_| {});
-    set_session_quota(&fixture, 4).await;
-    let client = connect(&fixture, create_options(TIMEOUT));
-
-    for id in 0..3 {
-        let session = client
-            .open_session(SessionId(id), Acknowledgement::OnDelivery)
-            .await
-            .unwrap();
-        submit_labeled_order(&session, 1, "bid").await.unwrap();
-        let result = submit_labeled_order(&session, 2, "bid").await;
-        assert_eq!(result, Err(Rejection::DuplicateClOrdId.into()));
-    }
-
-    client
-        .open_session(SessionId(3), Acknowledgement::OnDelivery)
-        .await
-        .unwrap();
-}
-
-#[tokio::test]
-async fn idle_reader_frees_its_session_for_another_process() {
+async fn label_lookups_and_leases_take_no_session_of_the_quota() {
     let fixture = Fixture::start(|_| {});
     set_session_quota(&fixture, 2).await;
-    let (_client, session) = fixture.open_session().await;
+    let (client, session) = fixture.open_session().await;
+    let _lease = client
+        .arm_cancel_on_disconnect(SESSION, TIMEOUT)
+        .await
+        .unwrap();
     submit_labeled_order(&session, 1, "bid").await.unwrap();
     submit_labeled_order(&session, 2, "bid").await.unwrap_err();
+
     let other = connect(&fixture, create_options(TIMEOUT));
+    let session = other
+        .open_session(OTHER_SESSION, Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
 
-    let opening = async {
-        while other
-            .open_session(OTHER_SESSION, Acknowledgement::OnDelivery)
-            .await
-            .is_err()
-        {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-    };
-
-    tokio::time::timeout(2 * TIMEOUT, opening).await.unwrap();
+    submit_labeled_order(&session, 1, "bid").await.unwrap();
+    let result = submit_labeled_order(&session, 2, "bid").await;
+    assert_eq!(result, Err(Rejection::DuplicateClOrdId.into()));
 }
 
 #[tokio::test]
@@ -405,7 +384,7 @@ async fn listing_succeeds_after_another_process_has_used_the_reader() {
     }
 }
 
-/// Stops two replicas, and drops more mass cancels than can reserve their numbers.
+/// Stops two replicas, and drops 151 mass cancels, of which only the last matches an order.
 fn drop_mass_cancels_in_outage(fixture: &mut Fixture, session: &Session) {
     fixture.servers[2..].fill_with(|| None);
     for _ in 0..150 {
@@ -428,15 +407,10 @@ async fn repeated_mass_cancels_neither_fill_the_window_nor_cancel_a_later_order(
     enter_orders(&session).await;
     let _pending = session.submit(&create_order(ORDER_COUNT)).unwrap();
     drop_mass_cancels_in_outage(&mut fixture, &session);
-    let order = create_order(ORDER_COUNT + 1);
+    let mut order = session.submit(&create_order(ORDER_COUNT + 1)).unwrap();
 
-    assert!(matches!(session.submit(&order), Err(Error::NotSent(_))));
     restart_replicas(&mut fixture);
-    while let Err(error) = session.execute(&order).await {
-        assert!(matches!(error, Error::NotSent(_)), "{error}");
-        session.execute(&MarketOperation::GetMarket).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+    order.wait(3 * TIMEOUT).await.unwrap();
 
     client.close().await;
     let (_client, session) = fixture.open_session().await;
@@ -444,8 +418,7 @@ async fn repeated_mass_cancels_neither_fill_the_window_nor_cancel_a_later_order(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a page has taken the announced number")]
-async fn known_issue_unreserved_pages_leave_the_announced_number() {
+async fn pages_of_dropped_mass_cancels_leave_the_announced_number() {
     let mut fixture = Fixture::start(|_| {});
     let (client, session) = fixture.open_session().await;
     enter_orders(&session).await;
@@ -455,11 +428,10 @@ async fn known_issue_unreserved_pages_leave_the_announced_number() {
     restart_replicas(&mut fixture);
     client.close().await;
 
-    assert_eq!(
-        session.get_next_number(),
-        number,
-        "known issue: a page has taken the announced number"
-    );
+    assert_eq!(session.get_next_number(), number);
+    let (_client, session) = fixture.open_session().await;
+    assert_eq!(session.get_next_number(), number);
+    assert_eq!(session.list_orders(SESSION).await.unwrap().len(), 0);
 }
 
 #[tokio::test]
@@ -480,31 +452,20 @@ async fn explicit_session_keeps_the_result_of_a_mass_cancel() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: readers fill the quota")]
-async fn known_issue_readers_of_resumed_sessions_fill_a_tight_quota() {
+async fn resumed_sessions_with_labels_fit_a_tight_quota() {
     let fixture = Fixture::start(|_| {});
-    set_session_quota(&fixture, 10).await;
+    set_session_quota(&fixture, 6).await;
     let mut clients = Vec::new();
 
     for index in 0..12 {
         let client = connect(&fixture, create_options(TIMEOUT));
-        let session = expect_room(
-            client
-                .open_session(SessionId(index % 6), Acknowledgement::OnDelivery)
-                .await,
-        );
-        let result = submit_labeled_order(&session, index.into(), &format!("order-{index}")).await;
-        expect_room(result);
+        let session = client
+            .open_session(SessionId(index % 6), Acknowledgement::OnDelivery)
+            .await
+            .unwrap();
+        submit_labeled_order(&session, index.into(), &format!("order-{index}"))
+            .await
+            .unwrap();
         clients.push(client);
     }
-}
-
-fn expect_room<T>(result: Result<T, kestrel_client::Error>) -> T {
-    if let Err(error) = &result {
-        assert!(
-            !error.to_string().contains("quota sessions"),
-            "known issue: readers fill the quota"
-        );
-    }
-    result.unwrap()
 }

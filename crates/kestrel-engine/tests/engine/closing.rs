@@ -56,7 +56,7 @@ fn firm_closes_a_range_of_its_own_clients_sessions_in_pages() {
     let opens = Vec::from_iter((1..=2000).map(|id| create_open_request(id, 1, 0)));
     fixture.execute_requests(CLIENT, &opens);
     let in_session = |id| Request {
-        session: SessionId(id),
+        session: SessionId(id).into(),
         ..create_request(1, Execute(b"a"))
     };
     fixture.execute_requests(CLIENT, &[in_session(0), in_session(500), in_session(2000)]);
@@ -110,4 +110,54 @@ fn initial_rules_treat_the_new_action_and_operations_as_malformed() {
     let operation = AdminOperation::GetQuotas(None);
     let result = administer_as_firm(&mut fixture, 0, operation);
     assert_eq!(codec::encode(&result), [5, 0], "{result:?}");
+}
+
+/// Opens session `id` under `epoch`, and closes it.
+fn open_and_close(fixture: &mut Fixture, id: u32, epoch: u32) {
+    let open = create_open_request(id, epoch, 0);
+    let close = Request {
+        action: Close,
+        ..open
+    };
+    assert_eq!(
+        fixture.execute_requests(CLIENT, &[open, close])[1],
+        Outcome::Closed
+    );
+}
+
+#[test]
+fn opening_that_other_closings_overtake_creates_its_session_once() {
+    let wrong_epoch = |epoch| {
+        Outcome::Refused(SessionError::WrongEpoch {
+            current: Epoch(epoch),
+        })
+    };
+    for closing_count in [3, kestrel_engine::RECENT_CLOSINGS_MAX as u32 + 3] {
+        let mut fixture = Fixture::new(Limits::default());
+        let session_count = fixture.engine.get_session_count();
+        (1..=closing_count).for_each(|epoch| open_and_close(&mut fixture, 1, epoch));
+        let delayed = create_open_request(2, closing_count, 5);
+
+        let created = Outcome::Created {
+            epoch: Epoch(closing_count + 1),
+            next_number: RequestNumber(1),
+        };
+        fixture.assert_outcome(delayed, created);
+        fixture.assert_outcome(delayed, wrong_epoch(closing_count + 1));
+        open_and_close(&mut fixture, 1, closing_count + 1);
+        open_and_close(&mut fixture, 1, closing_count + 2);
+        open_and_close(&mut fixture, 2, closing_count + 2);
+
+        // No `Open` of a closed session creates it again, also after its closing has left the list.
+        let last_epoch = 2 * closing_count + 2;
+        (closing_count + 3..=last_epoch).for_each(|epoch| open_and_close(&mut fixture, 1, epoch));
+        for replayed in [
+            delayed,
+            create_open_request(1, 2, 0),
+            create_open_request(2, closing_count + 2, 0),
+        ] {
+            fixture.assert_outcome(replayed, wrong_epoch(last_epoch));
+        }
+        assert_eq!(fixture.engine.get_session_count(), session_count);
+    }
 }

@@ -37,6 +37,8 @@ pub const CLIENT: ClientId = ClientId(0);
 pub const LARGE_RESULT_TAG: u8 = 0xff;
 /// The only cancellation. It is also one of the order book.
 pub const CANCELLATION: &[u8] = &[1, 1, 1];
+/// The only operation that [`Recorder`] takes for a read.
+pub const READ: &[u8] = &[2, 2, 2];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
@@ -78,6 +80,10 @@ impl StateMachine for Recorder {
 
     fn is_cancellation(operation: &[u8], _: RulesVersion) -> bool {
         operation == CANCELLATION
+    }
+
+    fn is_read(operation: &[u8], _: RulesVersion) -> bool {
+        operation == READ
     }
 
     fn is_client_cancellation(operation: &[u8]) -> bool {
@@ -170,7 +176,7 @@ pub fn create_cluster_with_quotas(limits: Limits, quotas: Option<Quotas>) -> Arc
 pub fn create_request(number: u64, action: Action<'_>) -> Request<'_> {
     let (number, acknowledged_through) = (RequestNumber(number), RequestNumber(0));
     Request {
-        session: SessionId(0),
+        session: SessionId(0).into(),
         epoch: Epoch(1),
         number,
         acknowledged_through,
@@ -181,7 +187,7 @@ pub fn create_request(number: u64, action: Action<'_>) -> Request<'_> {
 
 pub fn create_open_request(session: u32, epoch: u32, nonce: u64) -> Request<'static> {
     Request {
-        session: SessionId(session),
+        session: SessionId(session).into(),
         epoch: Epoch(epoch),
         ..create_request(0, Action::Open { nonce })
     }

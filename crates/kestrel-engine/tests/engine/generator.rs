@@ -15,6 +15,7 @@ use kestrel_protocol::ids::{
 };
 use kestrel_protocol::quota::{Quotas, Resource, UNLIMITED};
 use kestrel_protocol::request::{Action, Outcome, Request};
+use kestrel_protocol::session_key::{SessionKey, SessionSpace};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -51,7 +52,7 @@ pub fn create_small_cluster(cached_result_bytes: u64) -> Arc<Cluster> {
 pub struct Generator {
     pub random: StdRng,
     /// The epoch and the next number of each session, as of the latest outcome.
-    sessions: BTreeMap<(ClientId, SessionId), (u32, u64)>,
+    sessions: BTreeMap<(ClientId, SessionKey), (u32, u64)>,
     envelopes: Vec<Envelope>,
     /// While it is set, the batches have the initial rules, and the requests are those that they know.
     pub has_initial_rules: bool,
@@ -77,6 +78,10 @@ impl Generator {
             Outcome::Opened { next_number, .. } => {
                 (*epoch, *number) = (observed.request.epoch.0, next_number.0)
             }
+            Outcome::Created {
+                epoch: created,
+                next_number,
+            } => (*epoch, *number) = (created.0, next_number.0),
             Outcome::OutOfOrder { next_number } => *number = next_number.0,
             Outcome::Refused(Closed) => *epoch += 1,
             Outcome::Refused(WrongEpoch { current }) => *epoch = current.0,
@@ -160,7 +165,10 @@ impl Generator {
     }
 
     fn generate_request(&mut self, client: ClientId, timestamp: u64) -> Vec<u8> {
-        let session = SessionId(self.random.gen_range(0..3));
+        let mut session = SessionKey::from(SessionId(self.random.gen_range(0..3)));
+        if !self.has_initial_rules && self.random.gen_bool(0.1) {
+            session.space = SessionSpace::Lease;
+        }
         let (mut epoch, next_number) = self
             .sessions
             .get(&(client, session))

@@ -10,5 +10,6 @@ mod quotas;
 mod recovery;
 mod retries;
 mod sessions;
+mod spaces;
 mod suspension;
 mod transitions;

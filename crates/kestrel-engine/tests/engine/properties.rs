@@ -103,7 +103,9 @@ fn each_request_takes_effect_at_most_once_and_in_order() {
                 let key = (observed.client, observed.request.session);
                 let number = observed.request.number;
                 let outcomes = outcomes_by_session.entry(key).or_default();
-                if let Outcome::Opened { next_number, .. } = observed.outcome {
+                if let Outcome::Opened { next_number, .. } | Outcome::Created { next_number, .. } =
+                    observed.outcome
+                {
                     // Only a new session may skip numbers, and none is used twice.
                     let previous = next_numbers.insert(key, next_number);
                     assert!(previous <= Some(next_number), "seed {seed}: {observed:?}");

@@ -118,7 +118,7 @@ fn full_result_quota_refuses_by_name_within_a_reserve_and_spares_cancellations_t
 
         // The reserve is full too.
         let cancellation = Request {
-            session: SessionId(1),
+            session: SessionId(1).into(),
             ..create_request(1, Execute(CANCELLATION))
         };
         open_session(&mut fixture, CLIENT, 1, 1);

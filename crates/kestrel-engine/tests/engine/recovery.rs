@@ -124,7 +124,7 @@ fn session_of_a_lost_history_is_not_taken_for_a_closed_one() {
     fixture.assert_outcome(close, Outcome::Refused(SessionError::Closed));
 
     let lost_request = Request {
-        session: SessionId(2),
+        session: SessionId(2).into(),
         ..create_request(2, Action::Execute(b"order"))
     };
     fixture.assert_outcome(lost_request, Outcome::Refused(SessionError::HistoryLost));
@@ -148,15 +148,31 @@ fn session_that_has_survived_a_recovery_is_closed_like_any_other() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a closed session is reported as lost")]
-fn known_issue_session_that_was_closed_before_a_recovery_is_reported_as_lost() {
-    let mut fixture = Fixture::new(Limits::default());
-    let close = create_request(0, Action::Close);
-    fixture.assert_outcome(close, Outcome::Closed);
-    execute_empty_batch(&mut fixture, BatchKind::Recovery(RulesVersion::CURRENT));
-    assert_eq!(
-        fixture.execute_requests(CLIENT, &[close]),
-        [Outcome::Refused(SessionError::Closed)],
-        "known issue: a closed session is reported as lost"
-    );
+fn session_that_was_closed_before_a_recovery_is_reported_as_closed() {
+    // The first case is among the recent closings, and the second is not.
+    for (later_count, recovery_count) in [(0, 2), (kestrel_engine::RECENT_CLOSINGS_MAX as u32, 1)] {
+        let mut fixture = Fixture::new(Limits::default());
+        fixture.execute_requests(CLIENT, &[create_open_request(1, 1, 0)]);
+        let create_close = |id, epoch| Request {
+            action: Action::Close,
+            ..create_open_request(id, epoch, 0)
+        };
+        fixture.assert_outcome(create_close(0, 1), Outcome::Closed);
+        for epoch in 2..=2 + later_count {
+            fixture.execute_requests(
+                CLIENT,
+                &[create_open_request(2, epoch, 0), create_close(2, epoch)],
+            );
+        }
+        for _ in 0..recovery_count {
+            execute_empty_batch(&mut fixture, BatchKind::Recovery(RulesVersion::CURRENT));
+        }
+        fixture.assert_outcome(create_close(0, 1), Outcome::Refused(SessionError::Closed));
+
+        // The lost history has resumed session 1 and created session 3.
+        fixture.assert_outcome(create_close(1, 1), Outcome::Closed);
+        for lost in [create_close(1, 2), create_close(3, 3 + later_count)] {
+            fixture.assert_outcome(lost, Outcome::Refused(SessionError::HistoryLost));
+        }
+    }
 }

@@ -137,7 +137,7 @@ fn invalid_requests_get_named_errors() {
     let never_opened = Outcome::Refused(SessionError::WrongEpoch { current: Epoch(0) });
     fixture.assert_outcome(
         Request {
-            session: SessionId(1),
+            session: SessionId(1).into(),
             epoch: Epoch(0),
             ..create_request(1, Void)
         },
@@ -165,7 +165,7 @@ fn caps_defer_requests_and_acknowledgements_apply_first() {
         ..Limits::default()
     });
     let create_second = |number| Request {
-        session: SessionId(1),
+        session: SessionId(1).into(),
         ..create_request(number, Void)
     };
     let requests = [

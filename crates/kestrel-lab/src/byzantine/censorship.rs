@@ -57,7 +57,7 @@ impl Censor {
                 is_first_client
                     && envelope
                         .iter_requests()
-                        .any(|request| request.session == SessionId(0))
+                        .any(|request| request.session == SessionId(0).into())
             }
             Victim::Cancels => envelope.iter_requests().any(is_cancel),
         }

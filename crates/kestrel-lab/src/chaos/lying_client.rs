@@ -144,7 +144,7 @@ impl<'a> RawClient<'a> {
 /// Returns a request in the first epoch of session 0, which acknowledges nothing. It can be repeated.
 fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
     codec::encode(&Request {
-        session: SessionId(0),
+        session: SessionId(0).into(),
         epoch: Epoch(1),
         number: RequestNumber(number),
         acknowledged_through: RequestNumber(0),

@@ -201,7 +201,7 @@ impl BatchSource {
     fn encode_request(&self, session: u32, action: Action<'_>, bodies: &mut [Vec<u8>]) {
         let (number, acknowledged_through) = self.sessions[session as usize];
         let request = Request {
-            session: SessionId(session),
+            session: SessionId(session).into(),
             epoch: Epoch(1),
             number,
             acknowledged_through,

@@ -123,7 +123,7 @@ fn create_batch(engine: &Engine<Book>, envelopes: Vec<Envelope>) -> Batch {
 
 fn encode_request(session: u32, number: u64, acknowledged: u64, action: Action<'_>) -> Vec<u8> {
     codec::encode(&Request {
-        session: SessionId(session),
+        session: SessionId(session).into(),
         epoch: Epoch(1),
         number: RequestNumber(number),
         acknowledged_through: RequestNumber(acknowledged),

@@ -118,7 +118,7 @@ fn execute_flood_batch(
     let mut throttled_requests = Vec::new();
     engine.execute_with_outcomes(batch, events, |observed| match observed.outcome {
         Outcome::Throttled | Outcome::OutOfOrder { .. } => {
-            throttled_requests.push((observed.request.session, observed.request.number));
+            throttled_requests.push((observed.request.session.id, observed.request.number));
         }
         Outcome::OverLimit(ReachedLimit::WorkShare(_)) => *unexecuted_count += 1,
         _ => {}

@@ -35,6 +35,7 @@ impl ReferenceBook {
                 .any(|scope| {
                     self.venue.kill_switches.contains_key(scope)
                         || self.venue.removals.contains_key(scope)
+                        || self.venue.lease_endings.get(scope) == Some(&true)
                 })
         };
         let account = self.accounts.get(&key.client);

@@ -55,6 +55,8 @@ pub(super) struct Venue {
     pub drop_copies: BTreeSet<(ReplicaId, ClientId)>,
     pub firms: HashMap<ClientId, ReplicaId>,
     pub lease_deadlines: BTreeMap<Scope, u64>,
+    /// The `cancels_orders` of the leases whose ending has begun.
+    pub lease_endings: BTreeMap<Scope, bool>,
     pub kill_switches: BTreeMap<Scope, KillSwitch>,
     pub removals: BTreeMap<Scope, CancelReason>,
     pub expiring_orders: BTreeMap<(Expiry, ExpiryRank), OrderKey>,
@@ -85,6 +87,7 @@ impl Venue {
             drop_copies: BTreeSet::new(),
             firms: HashMap::default(),
             lease_deadlines: BTreeMap::new(),
+            lease_endings: BTreeMap::new(),
             kill_switches: BTreeMap::new(),
             removals: BTreeMap::new(),
             expiring_orders: BTreeMap::new(),
@@ -305,6 +308,9 @@ impl ReferenceBook {
         }
         for (_, scope) in overdue {
             venue.lease_deadlines.remove(&scope);
+            if venue.lease_endings.remove(&scope) == Some(false) {
+                continue;
+            }
             venue
                 .removals
                 .entry(scope)
@@ -410,7 +416,8 @@ impl ReferenceBook {
         require(!is_expired, RejectReason::InvalidExpiry)?;
         let scope = (order.key.client, Some(order.key.session));
         require(
-            !new.needs_lease || self.venue.lease_deadlines.contains_key(&scope),
+            (!new.needs_lease || self.venue.lease_deadlines.contains_key(&scope))
+                && self.venue.lease_endings.get(&scope) != Some(&true),
             RejectReason::LeaseLapsed,
         )
     }

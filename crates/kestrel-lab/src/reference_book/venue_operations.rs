@@ -18,6 +18,10 @@ use super::{EventHandler, ReferenceBook, require};
 const DAY_US: u64 = 86_400_000_000;
 
 impl Venue {
+    fn is_armed(&self, scope: Scope) -> bool {
+        self.lease_deadlines.contains_key(&scope) && !self.lease_endings.contains_key(&scope)
+    }
+
     fn iter_scopes(&self) -> impl Iterator<Item = &Scope> {
         (self.lease_deadlines.keys())
             .chain(self.kill_switches.keys())
@@ -53,12 +57,17 @@ impl ReferenceBook {
             MarketOperation::EndSessionLease {
                 session,
                 cancels_orders: true,
+            }
+            | MarketOperation::BeginLeaseEnding {
+                session,
+                cancels_orders: true,
             } => (self.find_session(context.client, session))
                 .is_none_or(|session| session.orders.is_empty()),
             MarketOperation::EndSessionLease { .. }
             | MarketOperation::RenewSessionLease { .. }
             | MarketOperation::ExtendSessionLease { .. }
             | MarketOperation::ArmSessionLease { .. }
+            | MarketOperation::BeginLeaseEnding { .. }
             | MarketOperation::GetClient => true,
             _ => false,
         };
@@ -80,7 +89,7 @@ impl ReferenceBook {
         match (context.authority, operation) {
             (Authority::Quorum, _) => self.change_rules(context, operation, emit)?,
             (Authority::Client, &MarketOperation::ArmSessionLease { session, .. })
-                if venue.lease_deadlines.contains_key(&(client, Some(session))) =>
+                if venue.is_armed((client, Some(session))) =>
             {
                 return Ok(OperationResult::SessionLeaseExtended);
             }
@@ -110,10 +119,13 @@ impl ReferenceBook {
                         .min(LEASE_TIMEOUT_MAX_US)
                         .max(venue.lease_timeout_min_us),
                 );
-                let previous = venue
-                    .lease_deadlines
-                    .insert((client, Some(session)), deadline_us);
-                if previous.is_some() && context.rules_version >= RulesVersion::V3 {
+                let scope = (client, Some(session));
+                let was_armed = venue.is_armed(scope);
+                venue.lease_deadlines.insert(scope, deadline_us);
+                if !matches!(operation, MarketOperation::ExtendSessionLease { .. }) {
+                    venue.lease_endings.remove(&scope);
+                }
+                if was_armed && context.rules_version >= RulesVersion::V3 {
                     return Ok(OperationResult::SessionLeaseExtended);
                 }
             }
@@ -129,6 +141,27 @@ impl ReferenceBook {
                     self.begin_removal((client, Some(session)), CancelReason::Disconnect, emit);
                 }
                 self.venue.lease_deadlines.remove(&(client, Some(session)));
+                self.venue.lease_endings.remove(&(client, Some(session)));
+            }
+            (
+                Authority::Client,
+                &MarketOperation::BeginLeaseEnding {
+                    session,
+                    cancels_orders,
+                },
+            ) => {
+                let scope = (client, Some(session));
+                if cancels_orders {
+                    venue.check_control_capacity(scope)?;
+                    let deadline_us = venue
+                        .lease_time_us
+                        .saturating_add(venue.lease_timeout_min_us);
+                    venue.lease_deadlines.entry(scope).or_insert(deadline_us);
+                    venue.lease_endings.insert(scope, true);
+                    self.begin_removal(scope, CancelReason::Disconnect, emit);
+                } else if venue.is_armed(scope) {
+                    venue.lease_endings.insert(scope, false);
+                }
             }
             (
                 _,
@@ -377,17 +410,17 @@ impl ReferenceBook {
         let ids = (known_ids.copied().filter(|id| count_orders(*id) > 0))
             .chain(scopes.filter_map(|scope| scope.1));
         let ids = BTreeSet::from_iter(ids.filter(|id| *id >= start));
-        let sessions = Vec::from_iter(ids.iter().take(SESSION_PAGE_SIZE).map(|&session| {
-            SessionInfo {
-                session,
-                order_count: count_orders(session) as u32,
-                kill_switch: self.venue.get_kill_switch((client, Some(session))),
-                has_lease: self
-                    .venue
-                    .lease_deadlines
-                    .contains_key(&(client, Some(session))),
-            }
-        }));
+        let sessions =
+            Vec::from_iter(
+                ids.iter()
+                    .take(SESSION_PAGE_SIZE)
+                    .map(|&session| SessionInfo {
+                        session,
+                        order_count: count_orders(session) as u32,
+                        kill_switch: self.venue.get_kill_switch((client, Some(session))),
+                        has_lease: self.venue.is_armed((client, Some(session))),
+                    }),
+            );
 
         self.work_units += RESULT_ENTRY_WORK_UNITS * sessions.len() as u64;
         let next = ids.into_iter().nth(SESSION_PAGE_SIZE);

@@ -121,7 +121,7 @@ impl Display for Brief<'_, Packet> {
                 let envelope = &submission.envelope;
                 let requests: Vec<_> = envelope
                     .iter_requests()
-                    .map(|request| (request.session.0, request.number.0))
+                    .map(|request| (request.session.id.0, request.number.0))
                     .collect();
                 write!(
                     formatter,

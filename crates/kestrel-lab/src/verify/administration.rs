@@ -7,8 +7,9 @@ use kestrel_protocol::admin::{
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, PublicKey, SignatureCheck};
-use kestrel_protocol::ids::{ClientId, RulesVersion, Sequence, SessionId};
+use kestrel_protocol::ids::{ClientId, RulesVersion, Sequence};
 use kestrel_protocol::quota::{QuotaHolder, Resource, UNLIMITED};
+use kestrel_protocol::session_key::SessionKey;
 use kestrel_protocol::state_machine::{Authority, Context};
 
 use super::approvals::Subject;
@@ -153,7 +154,10 @@ impl Registry {
                 first,
                 last,
             } if is_own_client(client) => {
-                self.close_sessions(client, |id| first <= id && id <= last);
+                let is_everything = (first.0, last.0) == (0, u32::MAX);
+                self.close_sessions(client, |key| {
+                    is_everything || (SessionKey::from(first)..=last.into()).contains(&key)
+                });
             }
             _ => {}
         }
@@ -186,7 +190,7 @@ impl Registry {
         }
     }
 
-    fn close_sessions(&mut self, client: ClientId, is_selected: impl Fn(SessionId) -> bool) {
+    fn close_sessions(&mut self, client: ClientId, is_selected: impl Fn(SessionKey) -> bool) {
         let mut ids = Vec::from_iter(self.clients[&client].sessions.keys().copied());
         ids.retain(|id| is_selected(*id));
         ids.sort_unstable();

@@ -82,7 +82,7 @@ fn create_envelope(client: u32, requests: impl Iterator<Item = Vec<u8>>) -> Enve
 
 fn encode_request(number: u64, acknowledged: u64, action: Action<'_>) -> Vec<u8> {
     codec::encode(&Request {
-        session: SessionId(0),
+        session: SessionId(0).into(),
         epoch: Epoch(1),
         number: RequestNumber(number),
         acknowledged_through: RequestNumber(acknowledged),

@@ -4,18 +4,19 @@
 //! firm that leaves megabytes of results unacknowledged reaches them.
 
 use foldhash::HashMap;
-use kestrel_book::{ExtendedOperation, MarketOperation, Operation};
+use kestrel_book::{Book, ExtendedOperation, MarketOperation, Operation};
 use kestrel_protocol::cluster::{Cluster, Limits};
 
-use kestrel_engine::{RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
+use kestrel_engine::{
+    LEASE_SESSIONS_PER_FIRM_MAX, RECENT_CLOSINGS_MAX, RESERVE_DIVISOR, RESERVED_SESSION_COUNT,
+};
 use kestrel_protocol::admin::REFUSAL_DELAY_US;
 use kestrel_protocol::crypto::PublicKey;
-use kestrel_protocol::ids::{
-    ClientId, Epoch, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp,
-};
+use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RulesVersion, Sequence, Timestamp};
 use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas, Resource, UNLIMITED};
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
-use kestrel_protocol::state_machine::Context;
+use kestrel_protocol::session_key::{SessionKey, SessionSpace};
+use kestrel_protocol::state_machine::{Context, StateMachine};
 
 use super::approvals::Approvals;
 use super::members::Members;
@@ -35,9 +36,12 @@ pub(super) struct Client {
     pub is_suspended: bool,
     pub reinstated_sequence: Sequence,
     pub quotas: Quotas,
-    pub sessions: HashMap<SessionId, Session>,
+    pub sessions: HashMap<SessionKey, Session>,
     /// The state from which a new session is opened.
     closed_session: Session,
+    /// The latest closings, each with its epoch and the highest epoch of those before it.
+    closings: Vec<(SessionKey, Epoch, Epoch)>,
+    lease_session_count: u64,
     unacknowledged_count: u64,
     blocked_since: Option<Timestamp>,
 }
@@ -53,6 +57,8 @@ impl Client {
             quotas: Quotas::UNLIMITED,
             sessions: HashMap::default(),
             closed_session: Session::default(),
+            closings: Vec::new(),
+            lease_session_count: 0,
             unacknowledged_count: 0,
             blocked_since: None,
         }
@@ -67,6 +73,7 @@ impl Client {
 pub(super) struct Firm {
     pub quotas: Quotas,
     session_count: u64,
+    lease_session_count: u64,
     unacknowledged_count: u64,
 }
 
@@ -76,6 +83,8 @@ pub(super) struct Registry {
     pub firms: Vec<Firm>,
     pub approvals: Approvals,
     pub members: Members,
+    /// It is set from rules version 4 on.
+    pub keeps_closings: bool,
     /// What the latest administrative operation has changed for the book.
     pub book_changes: Vec<BookChange>,
 }
@@ -87,9 +96,20 @@ pub(super) enum BookChange {
     CancelAllOrders(ClientId),
 }
 
-fn is_reserved_session(context: &Context) -> bool {
+fn is_reserved_session(context: &Context, key: SessionKey) -> bool {
     context.client == ClientId::from_firm(context.firm)
-        && context.session.0 < RESERVED_SESSION_COUNT
+        && key.space == SessionSpace::Application
+        && key.id.0 < RESERVED_SESSION_COUNT
+}
+
+/// Returns whether the space of `request` takes its action, which is numbered.
+fn is_allowed_in_space(request: &Request<'_>, rules_version: RulesVersion) -> bool {
+    match (request.session.space, request.action) {
+        (SessionSpace::Application, _) | (SessionSpace::Lease, Action::Void) => true,
+        (SessionSpace::Read, Action::Execute(bytes)) => Book::is_read(bytes, rules_version),
+        (_, Action::Execute(bytes)) => Book::is_cancellation(bytes, rules_version),
+        _ => false,
+    }
 }
 
 impl Registry {
@@ -108,6 +128,7 @@ impl Registry {
         let firm = Firm {
             quotas: Quotas::UNLIMITED,
             session_count: 0,
+            lease_session_count: 0,
             unacknowledged_count: 0,
         };
         Self {
@@ -116,6 +137,7 @@ impl Registry {
             firms: vec![firm; cluster.get_replica_count()],
             approvals: Approvals::new(cluster),
             members: Members::new(cluster),
+            keeps_closings: false,
             book_changes: Vec::new(),
         }
     }
@@ -167,32 +189,69 @@ impl Registry {
         (client, firm)
     }
 
-    fn open_session(&mut self, context: &Context, epoch: Epoch) {
+    fn open_session(&mut self, context: &Context, key: SessionKey, epoch: Epoch) {
         let session_count_max = u64::from(self.limits.sessions_per_client_max);
         let (client, firm) = self.get_client_and_firm(context.client);
-        let existing = client.sessions.get(&context.session).copied();
+        let existing = client.sessions.get(&key).copied();
         let previous = existing.unwrap_or(client.closed_session);
-        let session_count = client.sessions.len() as u64;
+        let session_count = client.sessions.len() as u64 - client.lease_session_count;
         let has_quota =
             session_count < client.quotas.sessions && firm.session_count < firm.quotas.sessions;
-        let has_capacity =
-            session_count < session_count_max && (has_quota || is_reserved_session(context));
+        let has_capacity = match key.space {
+            SessionSpace::Lease => firm.lease_session_count < LEASE_SESSIONS_PER_FIRM_MAX,
+            _ => {
+                session_count < session_count_max
+                    && (has_quota || is_reserved_session(context, key))
+            }
+        };
+        let is_overtaken = existing.is_none()
+            && (2..=previous.epoch.0).contains(&epoch.0)
+            && client
+                .closings
+                .first()
+                .is_some_and(|oldest| oldest.2 < epoch)
+            && (client.closings.iter()).all(|closing| closing.0 != key || closing.1 < epoch);
 
         if client.is_active()
             && (existing.is_some() || has_capacity)
-            && previous.epoch.0.checked_add(1) == Some(epoch.0)
+            && let Some(next) = previous.epoch.0.checked_add(1).map(Epoch)
+            && (next == epoch || is_overtaken)
         {
-            client
-                .sessions
-                .insert(context.session, Session { epoch, ..previous });
-            firm.session_count += u64::from(existing.is_none());
+            client.sessions.insert(
+                key,
+                Session {
+                    epoch: next,
+                    ..previous
+                },
+            );
+            let added_count = u64::from(existing.is_none());
+            if key.space == SessionSpace::Lease {
+                client.lease_session_count += added_count;
+                firm.lease_session_count += added_count;
+            } else {
+                firm.session_count += added_count;
+            }
         }
     }
 
-    pub fn close_session(&mut self, client: ClientId, id: SessionId) {
+    pub fn close_session(&mut self, client: ClientId, key: SessionKey) {
+        let keeps_closing = self.keeps_closings;
         let (client, firm) = self.get_client_and_firm(client);
-        let session = client.sessions.remove(&id).expect("the session exists");
-        firm.session_count -= 1;
+        let session = client.sessions.remove(&key).expect("the session exists");
+        if key.space == SessionSpace::Lease {
+            client.lease_session_count -= 1;
+            firm.lease_session_count -= 1;
+        } else {
+            firm.session_count -= 1;
+        }
+        if keeps_closing {
+            client
+                .closings
+                .push((key, session.epoch, client.closed_session.epoch));
+            client
+                .closings
+                .drain(..client.closings.len().saturating_sub(RECENT_CLOSINGS_MAX));
+        }
         firm.unacknowledged_count -= session.last_number - session.acknowledged_number;
         client.unacknowledged_count -= session.last_number - session.acknowledged_number;
 
@@ -212,8 +271,21 @@ impl Registry {
         request: &Request<'_>,
         admit_work: impl FnOnce() -> RequestDecision,
     ) -> bool {
+        let is_allowed = is_allowed_in_space(request, context.rules_version);
+        if !request.session.space.has_state() {
+            let client = &self.clients[&context.client];
+            let session = client.sessions.get(&request.session.id.into());
+            let is_current = session.is_some_and(|session| {
+                (session.epoch, session.last_number + 1) == (request.epoch, request.number.0)
+            });
+            return is_allowed
+                && matches!(request.action, Action::Execute(bytes) if bytes.len() <= OPERATION_BYTES_MAX)
+                && client.is_active()
+                && (is_current || request.session.space == SessionSpace::Read)
+                && admit_work() == RequestDecision::Admitted;
+        }
         if let Action::Open { .. } = request.action {
-            self.open_session(context, request.epoch);
+            self.open_session(context, request.session, request.epoch);
             return false;
         }
         let limits = self.limits;
@@ -242,6 +314,7 @@ impl Registry {
         };
         let cached_count = session.last_number - session.acknowledged_number;
         if !is_numbered
+            || !is_allowed
             || !is_active
             || request.number.0 != session.last_number + 1
             || cached_count >= limits.session_window.into()
@@ -311,6 +384,7 @@ fn decide_admission(
                     | MarketOperation::RenewSessionLease { .. }
                     | MarketOperation::ExtendSessionLease { .. }
                     | MarketOperation::EndSessionLease { .. }
+                    | MarketOperation::BeginLeaseEnding { .. }
                     | MarketOperation::SetKillSwitch {
                         is_engaged: true,
                         ..
@@ -322,7 +396,7 @@ fn decide_admission(
             Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
         ),
     };
-    let is_exempt = is_reserved_session(context)
+    let is_exempt = is_reserved_session(context, request.session)
         || request.action == Action::Void
         || matches!(request.action, Action::Execute(bytes) if is_cancellation(bytes));
     let admission = if is_exempt {

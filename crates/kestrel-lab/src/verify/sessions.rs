@@ -178,6 +178,7 @@ impl SessionRules {
             self.set_default_quotas(rules_version, handler.get_book_mut());
         }
         if self.rules_version < RulesVersion::V4 && rules_version >= RulesVersion::V4 {
+            self.registry.keeps_closings = true;
             self.registry.discard_earlier_approvals(&self.cluster);
             if let Some(book) = handler.get_book_mut() {
                 apply_changes(book, self.registry.list_upgrade_changes());
@@ -201,7 +202,7 @@ impl SessionRules {
 
         for envelope in &batch.envelopes {
             let is_known =
-                |request: &Request<'_>| request.action.get_first_rules_version() <= rules_version;
+                |request: &Request<'_>| request.get_first_rules_version() <= rules_version;
             for request in envelope.iter_requests().take_while(is_known) {
                 self.admit_request(envelope.get_client(), &request, batch, handler);
             }
@@ -238,7 +239,7 @@ impl SessionRules {
             firm,
             rules_version: self.rules_version,
             client,
-            session: request.session,
+            session: request.session.id,
             authority: Authority::Client,
             position: Position(self.next_position),
             timestamp: batch.timestamp,

@@ -51,7 +51,7 @@ fn create_cluster() -> Cluster {
 fn encode_request(session: u32, epoch: u32, number: u64, action: Action<'_>) -> Vec<u8> {
     let (session, epoch, number) = (SessionId(session), Epoch(epoch), RequestNumber(number));
     codec::encode(&Request {
-        session,
+        session: session.into(),
         epoch,
         number,
         acknowledged_through: RequestNumber(0),

@@ -207,7 +207,7 @@ impl BatchGenerator {
         let mut body = Vec::new();
         for (number, action) in (first_number..).zip(actions) {
             let request = request::Request {
-                session,
+                session: session.into(),
                 epoch: match action {
                     Action::Open { .. } => state.epoch.next(),
                     _ => state.epoch,
@@ -229,7 +229,7 @@ impl BatchGenerator {
 
     pub fn observe_outcome(&mut self, outcome: &RequestOutcome<'_>) {
         let request = outcome.request;
-        let state = (self.sessions.entry((outcome.client, request.session))).or_default();
+        let state = (self.sessions.entry((outcome.client, request.session.id))).or_default();
         (state.epoch, state.next_number) = match outcome.outcome {
             Outcome::Opened { next_number, .. } | Outcome::OutOfOrder { next_number } => {
                 (request.epoch, Some(next_number))

@@ -168,7 +168,7 @@ fn throttled_floods_agree() {
             engines.end_backoff();
             engines.compare_batch(source.take_timed_batch(2000, 100), |observed| {
                 if let Outcome::Throttled | Outcome::OutOfOrder { .. } = observed.outcome {
-                    source.drop_request(observed.request.session, observed.request.number);
+                    source.drop_request(observed.request.session.id, observed.request.number);
                     throttled_count += 1;
                 }
             });

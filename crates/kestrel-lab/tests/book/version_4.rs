@@ -654,30 +654,44 @@ fn known_issue_day_order_survives_a_close_that_keeps_the_trading_date() {
     );
 }
 
-/// Replays the requests of `SessionLease::end(true)` behind an order from before the arming. The process dies between
-/// `EndSessionLease` and the `ArmSessionLease` that follows it. A fix in the client must also change this sequence.
-#[test]
-#[should_panic(expected = "known issue: the order of a dead process rests without a lease")]
-fn known_issue_order_in_flight_rests_if_its_process_dies_within_a_canceling_disarming() {
-    let mut venue = Venue::create_default();
-    let session = SessionId(0);
-    for operation in [
-        MarketOperation::ArmSessionLease {
-            session,
-            timeout_us: 0,
-        },
-        MarketOperation::EndSessionLease {
-            session,
-            cancels_orders: true,
-        },
-    ] {
-        let (result, _) = venue.control(1, Authority::Client, operation);
-        assert_eq!(result, OperationResult::Applied);
-        venue.advance_time(SECOND_US);
-    }
-    venue.rest_sells(0, 1, TimeInForce::Gtc);
-    assert!(
-        venue.count_seconds_until_cancellation().is_some(),
-        "known issue: the order of a dead process rests without a lease"
+/// Returns a venue in which the process of session 0 has died just after it has begun to end its lease.
+fn begin_lease_ending(cancels_orders: bool) -> Venue {
+    let mut venue =
+        Venue::create_with_version(MarketRules::default(), Mode::Final, RulesVersion::V4);
+    venue.renew_lease();
+    let operation = MarketOperation::BeginLeaseEnding {
+        session: SessionId(0),
+        cancels_orders,
+    };
+    assert_eq!(
+        venue.control(1, Authority::Client, operation).0,
+        OperationResult::Applied
     );
+    venue.advance_time(SECOND_US);
+    venue
+}
+
+#[test]
+fn order_in_flight_is_refused_if_its_process_dies_within_a_canceling_ending() {
+    let mut venue = begin_lease_ending(true);
+    let order = create_order(1, Side::Sell, 1);
+
+    assert_eq!(venue.enter(0, order), Err(LeaseLapsed));
+
+    assert_eq!(venue.count_seconds_until_cancellation(), None);
+    assert_eq!(venue.enter(0, order), Ok(0));
+}
+
+#[test]
+fn lapse_after_an_ending_that_keeps_the_orders_cancels_none() {
+    let mut venue = begin_lease_ending(false);
+    let create_protected_order = |id| NewOrder {
+        needs_lease: true,
+        ..create_order(id, Side::Sell, 1)
+    };
+
+    assert_eq!(venue.enter(0, create_protected_order(1)), Ok(0));
+
+    assert_eq!(venue.count_seconds_until_cancellation(), None);
+    assert_eq!(venue.enter(0, create_protected_order(2)), Err(LeaseLapsed));
 }

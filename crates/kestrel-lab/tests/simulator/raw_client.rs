@@ -12,7 +12,7 @@ use kestrel_protocol::request::{Action, Request};
 /// Returns a request in the first epoch of a session that no simulated client uses. It acknowledges nothing.
 pub fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
     codec::encode(&Request {
-        session: SessionId(9),
+        session: SessionId(9).into(),
         epoch: Epoch(1),
         number: RequestNumber(number),
         acknowledged_through: RequestNumber(0),

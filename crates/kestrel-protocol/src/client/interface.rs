@@ -7,6 +7,7 @@ use super::Receipt;
 use crate::ids::{Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
 use crate::message::client::ToReplica;
 use crate::request::{OPERATION_BYTES_MAX, Outcome, SessionError};
+use crate::session_key::SessionSpace;
 
 /// A set of replicas, as one bit per id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +161,14 @@ pub trait ClientEnvironment {
     /// Sends `message` to each of `recipients`. It may be dropped.
     fn send_to_replicas(&mut self, recipients: ReplicaSet, message: &ToReplica);
     fn handle_event(&mut self, event: Event<'_>);
+
+    /// Receives the events of the sessions of every `space`. Only a caller that opens the other spaces implements it.
+    #[inline]
+    fn handle_session_event(&mut self, space: SessionSpace, event: Event<'_>) {
+        if space == SessionSpace::Application {
+            self.handle_event(event);
+        }
+    }
 }
 
 /// Counters since the client was created.

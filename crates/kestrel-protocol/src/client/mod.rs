@@ -44,6 +44,7 @@ use crate::membership::Membership;
 use crate::message::client::Overload;
 use crate::nonce::NonceGenerator;
 use crate::request::{OPERATION_BYTES_MAX, SessionError};
+use crate::session_key::SessionKey;
 use crate::spacing::CongestionSpacing;
 
 /// The count is twice the largest speculation window.
@@ -220,33 +221,47 @@ impl Client {
 
     /// Opens or resumes a session, which shuts out any other process that uses it. `Event::Opened` or
     /// `Event::SessionFailed` follows. It has no effect on a session that this client has open or is opening.
-    pub fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement) {
-        self.sessions.open_session(session, acknowledgement);
+    pub fn open_session(
+        &mut self,
+        session: impl Into<SessionKey>,
+        acknowledgement: Acknowledgement,
+    ) {
+        self.sessions.open_session(session.into(), acknowledgement);
+    }
+
+    /// Lets `SessionSpace::Continuation` take commands for the open session `id`, without an `Event::Opened`. That session's
+    /// requests must have completed, and it must get no further one until those commands have.
+    pub fn open_continuation(&mut self, id: SessionId) -> Result<(), SubmitError> {
+        self.sessions.open_continuation(id)
     }
 
     /// Forgets a session whose `Event::Opened` the application no longer awaits, and sends nothing more for it. An
     /// `Open` that has been sent may still execute. `Event::SessionFailed` with `SessionError::Closed` follows.
-    pub fn abandon_session(&mut self, session: SessionId, environment: &mut dyn ClientEnvironment) {
-        self.sessions.abandon_session(session, environment);
+    pub fn abandon_session(
+        &mut self,
+        session: impl Into<SessionKey>,
+        environment: &mut dyn ClientEnvironment,
+    ) {
+        self.sessions.abandon_session(session.into(), environment);
     }
 
     /// Lets a session that is open or opening send ahead of the others, also while the client probes. It is for the renewals
     /// of leases, and lasts until the session ends.
-    pub fn prioritize_session(&mut self, session: SessionId) {
-        self.sessions.prioritize_session(session);
+    pub fn prioritize_session(&mut self, session: impl Into<SessionKey>) {
+        self.sessions.prioritize_session(session.into());
     }
 
     /// Accepts no further commands for an open session, and removes it from the cluster with its cached results once
     /// its requests have completed. `Event::SessionFailed` with `SessionError::Closed` follows.
-    pub fn close_session(&mut self, session: SessionId) -> Result<(), SubmitError> {
-        self.sessions.close_session(session)
+    pub fn close_session(&mut self, session: impl Into<SessionKey>) -> Result<(), SubmitError> {
+        self.sessions.close_session(session.into())
     }
 
     /// Queues a command. A session's commands execute in the order of these calls, once each.
     #[inline]
     pub fn submit(
         &mut self,
-        session: SessionId,
+        session: impl Into<SessionKey>,
         command: Command<'_>,
     ) -> Result<RequestNumber, SubmitError> {
         if command.operation.len() > OPERATION_BYTES_MAX {
@@ -255,7 +270,7 @@ impl Client {
         if self.sessions.get_backlog() >= self.tuning.backlog_max {
             return Err(SubmitError::BacklogFull(self.sessions.get_backlog()));
         }
-        let number = self.sessions.submit(session, command)?;
+        let number = self.sessions.submit(session.into(), command)?;
         self.statistics.request_count += 1;
         self.coalesced_count += 1;
         Ok(number)
@@ -263,34 +278,34 @@ impl Client {
 
     /// Withdraws an unfinished request. It completes as `Outcome::Voided`, or, if it has executed, with its result
     /// and the receipt that it has asked for.
-    pub fn void(&mut self, session: SessionId, number: RequestNumber) {
-        self.sessions.void(session, number);
+    pub fn void(&mut self, session: impl Into<SessionKey>, number: RequestNumber) {
+        self.sessions.void(session.into(), number);
     }
 
     /// Calls `rewrite` with the operation and the options of each request from `first` on that has never been sent.
     pub fn rewrite_unsent_requests(
         &mut self,
-        session: SessionId,
+        session: impl Into<SessionKey>,
         first: RequestNumber,
         rewrite: impl Fn(&mut [u8], &mut RequestOptions),
     ) {
         self.sessions
-            .rewrite_unsent_requests(session, first, rewrite);
+            .rewrite_unsent_requests(session.into(), first, rewrite);
     }
 
     /// Lets the replicas discard the session's results up to `through`, as far as they have been delivered.
-    pub fn acknowledge(&mut self, session: SessionId, through: RequestNumber) {
-        self.sessions.acknowledge(session, through);
+    pub fn acknowledge(&mut self, session: impl Into<SessionKey>, through: RequestNumber) {
+        self.sessions.acknowledge(session.into(), through);
     }
 
     /// Asks the cluster whether this client still has `session`. If it does not, `Event::SessionFailed` follows.
-    pub fn request_confirmation(&mut self, session: SessionId) {
-        self.sessions.request_confirmation(session);
+    pub fn request_confirmation(&mut self, session: impl Into<SessionKey>) {
+        self.sessions.request_confirmation(session.into());
     }
 
     /// Returns whether the cluster has accepted `session` in an envelope after the first `envelope_count`.
-    pub fn is_confirmed_after(&self, session: SessionId, envelope_count: u64) -> bool {
-        self.sessions.get_confirmed_envelope(session) > Some(envelope_count)
+    pub fn is_confirmed_after(&self, session: impl Into<SessionKey>, envelope_count: u64) -> bool {
+        self.sessions.get_confirmed_envelope(session.into()) > Some(envelope_count)
     }
 
     /// Returns whether the cluster may lack an acknowledgement.

@@ -18,6 +18,7 @@ use crate::membership::{ChainError, ConfigurationProof};
 use crate::message::client::{ReplyBody, ReplyHeader};
 use crate::message::consensus::{CommitProof, LocalCommit, Statement, compute_results_digest};
 use crate::request::{Action, Outcome, Request};
+use crate::session_key::SessionSpace;
 use crate::signed::Signed;
 
 /// Starts every encoded receipt. A byte with the format version follows.
@@ -26,7 +27,7 @@ const VERSION_WITHOUT_PROBE: u8 = 1;
 const VERSION_WITH_PROBE: u8 = 2;
 /// No session has epoch 0, so this is always refused.
 const RULES_PROBE: Request<'_> = Request {
-    session: SessionId(0),
+    session: SessionSpace::Application.to_key(SessionId(0)),
     epoch: Epoch(0),
     number: RequestNumber(0),
     acknowledged_through: RequestNumber(0),
@@ -35,6 +36,8 @@ const RULES_PROBE: Request<'_> = Request {
 };
 /// Parts kept per replica: one for each batch of the largest speculation window.
 const PARTS_PER_REPLICA_MAX: usize = 512;
+/// Reply digests kept per replica, in 9 MiB. Beyond either limit its oldest parts are dropped.
+const DIGESTS_PER_REPLICA_MAX: usize = 1 << 18;
 
 /// Links a request to a commit proof: envelope digest, reply body, results digest, local commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +183,8 @@ impl Receipt {
             .find(|(digest, _)| *digest == self.envelope.get_digest());
         let ((_, mut outcomes), request) = entry
             .zip(self.envelope.iter_requests().next())
+            // The numbers of another space would pass for those of the application's session.
+            .filter(|(_, request)| request.session.space == SessionSpace::Application)
             .ok_or(ReceiptError::RequestNotCovered)?;
         let outcome = codec::decode_prefix(&mut outcomes)?;
 
@@ -228,8 +233,12 @@ impl ReceiptParts {
             return;
         }
         let parts = &mut self.0[local_commit.signer.to_index()];
-        if parts.len() == PARTS_PER_REPLICA_MAX {
-            parts.pop_front();
+        let counts = parts.iter().map(|part| part.reply_digests.len());
+        let mut digest_count = counts.sum::<usize>() + digests.len();
+        while (parts.len() == PARTS_PER_REPLICA_MAX || digest_count > DIGESTS_PER_REPLICA_MAX)
+            && let Some(oldest) = parts.pop_front()
+        {
+            digest_count -= oldest.reply_digests.len();
         }
         parts.push_back(Part {
             local_commit,

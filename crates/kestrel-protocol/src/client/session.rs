@@ -7,8 +7,9 @@ use smallvec::SmallVec;
 use super::flight::EnvelopeIndex;
 use super::{Acknowledgement, ClientEnvironment, Completion, Event, Path, Receipt, RequestOptions};
 use crate::codec;
-use crate::ids::{Epoch, RequestNumber, SessionId};
+use crate::ids::{Epoch, RequestNumber};
 use crate::request::{Action, Outcome, Request};
+use crate::session_key::SessionKey;
 
 /// Slots that an idle session keeps allocated. A burst in one of many sessions must not retain its memory.
 const IDLE_SLOT_CAPACITY: usize = 16;
@@ -70,7 +71,9 @@ pub(super) enum Phase {
 }
 
 pub(super) struct Session {
-    pub id: SessionId,
+    pub key: SessionKey,
+    /// In `SessionSpace::Continuation`, the next number of the application's session, which every request names.
+    pub continued_number: Option<u64>,
     pub epoch: Epoch,
     /// Identifies this process's attempt to open the session.
     pub nonce: u64,
@@ -107,9 +110,10 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(id: SessionId) -> Self {
+    pub fn new(key: SessionKey) -> Self {
         Self {
-            id,
+            key,
+            continued_number: None,
             epoch: Epoch(0),
             nonce: 0,
             generation: 0,
@@ -164,7 +168,16 @@ impl Session {
 
     /// Returns how many results the replicas hold for this session once everything sent has executed.
     pub fn get_cached_count(&self) -> u64 {
-        self.sent_through - self.acknowledged_sent
+        if self.key.space.has_state() {
+            self.sent_through - self.acknowledged_sent
+        } else {
+            0
+        }
+    }
+
+    /// Returns whether the replicas hold results that the application has acknowledged.
+    pub fn has_unsent_acknowledgement(&self) -> bool {
+        self.acknowledged > self.acknowledged_sent && self.key.space.has_state()
     }
 
     /// Returns whether the request at the cursor exists and fits `session_window` and `in_flight_max`.
@@ -189,9 +202,9 @@ impl Session {
     /// Appends request `number`, or the control request, to the `body` of envelope `envelope`.
     pub fn encode_request(&mut self, number: u64, envelope: EnvelopeIndex, body: &mut Vec<u8>) {
         let mut request = Request {
-            session: self.id,
+            session: self.key,
             epoch: self.epoch,
-            number: RequestNumber(number),
+            number: RequestNumber(self.continued_number.unwrap_or(number)),
             acknowledged_through: RequestNumber(self.acknowledged),
             expiry: None,
             action: match self.phase {
@@ -269,25 +282,28 @@ impl Session {
             .pop_front()
             .expect("the caller found the slot")
             .token;
-        let (session, number) = (self.id, RequestNumber(self.first_number));
+        let (session, number) = (self.key.id, RequestNumber(self.first_number));
         self.first_number += 1;
         self.in_flight_max = self.in_flight_max.saturating_add(1);
         self.cursor = self.cursor.max(self.first_number);
-        environment.handle_event(match self.phase {
-            Phase::Recovering => Event::Recovered {
-                session,
-                number,
-                outcome,
+        environment.handle_session_event(
+            self.key.space,
+            match self.phase {
+                Phase::Recovering => Event::Recovered {
+                    session,
+                    number,
+                    outcome,
+                },
+                _ => Event::Completed(Completion {
+                    session,
+                    number,
+                    token,
+                    outcome,
+                    path,
+                    receipt,
+                }),
             },
-            _ => Event::Completed(Completion {
-                session,
-                number,
-                token,
-                outcome,
-                path,
-                receipt,
-            }),
-        });
+        );
         if self.acknowledgement == Acknowledgement::OnDelivery {
             self.acknowledged = number.0;
         }
@@ -320,11 +336,14 @@ impl Session {
         if self.phase == Phase::Recovering {
             self.phase = Phase::Open;
             let next_number = RequestNumber(self.first_number);
-            environment.handle_event(Event::Opened {
-                session: self.id,
-                epoch: self.epoch,
-                next_number,
-            });
+            environment.handle_session_event(
+                self.key.space,
+                Event::Opened {
+                    session: self.key.id,
+                    epoch: self.epoch,
+                    next_number,
+                },
+            );
         }
     }
 
@@ -334,19 +353,22 @@ impl Session {
         if matches!(self.phase, Phase::Open | Phase::Closing) {
             for (slot, number) in slots.iter().zip((self.first_number..).map(RequestNumber)) {
                 let (token, was_sent) = (slot.token, slot.envelope != 0);
-                environment.handle_event(Event::Abandoned {
-                    session: self.id,
-                    number,
-                    token,
-                    was_sent,
-                });
+                environment.handle_session_event(
+                    self.key.space,
+                    Event::Abandoned {
+                        session: self.key.id,
+                        number,
+                        token,
+                        was_sent,
+                    },
+                );
             }
         }
         *self = Self {
             generation: self.generation,
             is_queued: self.is_queued,
             scheduled_acknowledgement: self.scheduled_acknowledgement,
-            ..Self::new(self.id)
+            ..Self::new(self.key)
         };
     }
 }

@@ -15,6 +15,7 @@ use crate::cluster::Limits;
 use crate::envelope::{ENVELOPE_BYTES_MAX, ENVELOPE_OVERHEAD_BYTES};
 use crate::ids::{Epoch, RequestNumber, SessionId};
 use crate::request::OPERATION_BYTES_MAX;
+use crate::session_key::{SessionKey, SessionSpace};
 
 /// An envelope takes no further request at this size. 64 bytes cover a request's fields other than its operation.
 const BODY_BYTES_FULL: usize =
@@ -49,7 +50,7 @@ pub(super) struct SessionTable {
     open_nonce: u64,
     sessions: Vec<Session>,
     /// The sessions that are not closed. Used for lookups only, so its order has no effect.
-    indexes: HashMap<SessionId, u32>,
+    indexes: HashMap<SessionKey, u32>,
     /// The records of closed sessions, which the next ones reuse.
     free_indexes: Vec<u32>,
     send_queue: VecDeque<u32>,
@@ -118,8 +119,8 @@ impl SessionTable {
         }
     }
 
-    pub fn prioritize_session(&mut self, id: SessionId) {
-        let Some(&index) = self.indexes.get(&id) else {
+    pub fn prioritize_session(&mut self, key: SessionKey) {
+        let Some(&index) = self.indexes.get(&key) else {
             return;
         };
         self.sessions[index as usize].has_priority = true;
@@ -139,7 +140,7 @@ impl SessionTable {
         }
         let session = &mut self.sessions[index as usize];
         let is_unscheduled = session.scheduled_acknowledgement.is_none() && !session.needs_control;
-        if is_unscheduled && session.acknowledged > session.acknowledged_sent {
+        if is_unscheduled && session.has_unsent_acknowledgement() {
             session.scheduled_acknowledgement = Some(session.acknowledged);
             self.acknowledgement_queue.push_back((self.now, index));
         }
@@ -154,27 +155,60 @@ impl SessionTable {
         self.schedule_session(index);
     }
 
-    pub fn open_session(&mut self, id: SessionId, acknowledgement: Acknowledgement) {
-        if self.indexes.contains_key(&id) {
-            return;
+    /// Returns the index of a new record for `key`, unless the session exists.
+    fn add_session(&mut self, key: SessionKey, acknowledgement: Acknowledgement) -> Option<u32> {
+        if self.indexes.contains_key(&key) {
+            return None;
         }
         let index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.sessions.push(Session::new(id));
+            self.sessions.push(Session::new(key));
             self.sessions.len() as u32 - 1
         });
-        self.indexes.insert(id, index);
+        self.indexes.insert(key, index);
+
+        let session = &mut self.sessions[index as usize];
+        session.key = key;
+        // A space without state holds no results, so none must count toward a window.
+        session.acknowledgement = if key.space.has_state() {
+            acknowledgement
+        } else {
+            Acknowledgement::OnDelivery
+        };
+        session.has_priority = key.space == SessionSpace::Lease;
+        Some(index)
+    }
+
+    pub fn open_session(&mut self, key: SessionKey, acknowledgement: Acknowledgement) {
+        let Some(index) = self.add_session(key, acknowledgement) else {
+            return;
+        };
         self.open_nonce = self.open_nonce.wrapping_add(1);
 
         let session = &mut self.sessions[index as usize];
-        session.id = id;
         session.nonce = self.open_nonce;
-        session.acknowledgement = acknowledgement;
         session.request_open(Epoch(0), 0);
         self.schedule_uncapped(index);
     }
 
-    pub fn close_session(&mut self, id: SessionId) -> Result<(), SubmitError> {
-        let (index, session) = self.find_open(id).ok_or(SubmitError::SessionNotOpen(id))?;
+    pub fn open_continuation(&mut self, id: SessionId) -> Result<(), SubmitError> {
+        let not_open = SubmitError::SessionNotOpen(id);
+        let (_, continued) = self.find_open(id.into()).ok_or(not_open)?;
+        let (epoch, number) = (continued.epoch, continued.get_next_number());
+
+        let key = SessionSpace::Continuation.to_key(id);
+        self.add_session(key, Acknowledgement::OnDelivery);
+        let session = &mut self.sessions[self.indexes[&key] as usize];
+        session.phase = Phase::Open;
+        session.epoch = epoch;
+        session.continued_number = Some(number);
+        session.generation = session.generation.wrapping_add(1);
+        Ok(())
+    }
+
+    pub fn close_session(&mut self, key: SessionKey) -> Result<(), SubmitError> {
+        let (index, session) = self
+            .find_open(key)
+            .ok_or(SubmitError::SessionNotOpen(key.id))?;
         session.phase = Phase::Closing;
         session.needs_control |= session.slots.is_empty();
         self.schedule_uncapped(index);
@@ -182,21 +216,21 @@ impl SessionTable {
     }
 
     /// Returns the session if it is open or closing.
-    fn find_open(&mut self, id: SessionId) -> Option<(u32, &mut Session)> {
-        let index = *self.indexes.get(&id)?;
+    fn find_open(&mut self, key: SessionKey) -> Option<(u32, &mut Session)> {
+        let index = *self.indexes.get(&key)?;
         Some((index, &mut self.sessions[index as usize]))
             .filter(|(_, session)| matches!(session.phase, Phase::Open | Phase::Closing))
     }
 
     pub fn submit(
         &mut self,
-        id: SessionId,
+        key: SessionKey,
         command: Command<'_>,
     ) -> Result<RequestNumber, SubmitError> {
         let open = self
-            .find_open(id)
+            .find_open(key)
             .filter(|(_, session)| session.phase == Phase::Open);
-        let (index, session) = open.ok_or(SubmitError::SessionNotOpen(id))?;
+        let (index, session) = open.ok_or(SubmitError::SessionNotOpen(key.id))?;
         let number = RequestNumber(session.get_next_number());
         let Command {
             operation,
@@ -214,8 +248,8 @@ impl SessionTable {
         Ok(number)
     }
 
-    pub fn void(&mut self, id: SessionId, number: RequestNumber) {
-        if let Some((index, session)) = self.find_open(id)
+    pub fn void(&mut self, key: SessionKey, number: RequestNumber) {
+        if let Some((index, session)) = self.find_open(key)
             && let Some(slot) = session.get_slot(number.0).filter(|slot| !slot.is_void)
         {
             slot.is_void = true;
@@ -226,11 +260,11 @@ impl SessionTable {
 
     pub fn rewrite_unsent_requests(
         &mut self,
-        id: SessionId,
+        key: SessionKey,
         first: RequestNumber,
         rewrite: impl Fn(&mut [u8], &mut RequestOptions),
     ) {
-        if let Some((_, session)) = self.find_open(id) {
+        if let Some((_, session)) = self.find_open(key) {
             let skipped_count = first.0.saturating_sub(session.first_number) as usize;
             for slot in session
                 .slots
@@ -243,8 +277,8 @@ impl SessionTable {
         }
     }
 
-    pub fn acknowledge(&mut self, id: SessionId, through: RequestNumber) {
-        if let Some((index, session)) = self.find_open(id) {
+    pub fn acknowledge(&mut self, key: SessionKey, through: RequestNumber) {
+        if let Some((index, session)) = self.find_open(key) {
             let through = through.0.min(session.first_number - 1);
             let released_count = through.saturating_sub(session.acknowledged);
             session.acknowledged += released_count;
@@ -326,6 +360,9 @@ impl SessionTable {
 
     /// Returns whether request `number` of the session must wait for the per-client cap.
     fn exceeds_cap(&self, session: &Session, number: u64) -> bool {
+        if !session.key.space.has_state() {
+            return false;
+        }
         // The replicas always have room for one result of a session that has none.
         if number == session.acknowledged + 1 && (session.has_priority || self.is_deferred_at_cap) {
             return false;

@@ -213,7 +213,7 @@ fn session_with_priority_sends_ahead_of_a_backlog_and_in_a_probe() {
         assert!(
             next_envelope
                 .iter_requests()
-                .any(|request| request.session == OTHER_SESSION),
+                .any(|request| request.session == OTHER_SESSION.into()),
             "is_probing={is_probing}"
         );
     }

@@ -410,8 +410,7 @@ fn session_does_not_open_in_a_configuration_that_the_client_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: closings of another process fail an opening")]
-fn known_issue_new_session_opens_while_a_faster_process_closes_sessions() {
+fn new_session_opens_while_a_faster_process_closes_sessions() {
     let mut harness = Harness::start();
     let mut other_client = harness.replace_client();
     let id = SessionId(SESSION.0 + 1);
@@ -438,27 +437,31 @@ fn known_issue_new_session_opens_while_a_faster_process_closes_sessions() {
             .output
             .opened
             .iter()
-            .any(|(opened_id, _)| *opened_id == id),
-        "known issue: closings of another process fail an opening"
+            .any(|(opened_id, _)| *opened_id == id)
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: the first burst outlasts a view on a slow uplink")]
-fn known_issue_first_burst_fits_one_view_of_a_slow_uplink() {
+fn first_burst_fits_one_view_of_a_slow_uplink() {
     /// 8 s at 200 kbit/s.
     const VIEW_BYTES: usize = 200_000;
-    let mut harness = Harness::start();
+    // Many small requests, each of which has completed at once, show nothing about the uplink.
+    for earlier_count in [0, 500] {
+        let mut harness = Harness::start();
+        for _ in 0..earlier_count {
+            let envelopes = harness.send_requests(1);
+            harness.complete(envelopes);
+            harness.advance(30 * MILLISECOND);
+        }
+        harness.output.submissions.clear();
 
-    harness.submit(4000);
-    harness.advance(1000 * MILLISECOND);
+        harness.submit(4000);
+        harness.advance(1000 * MILLISECOND);
 
-    let submissions = harness.output.submissions.iter();
-    let sent_bytes: usize = submissions
-        .map(|(recipients, envelope)| recipients.get_count() * envelope.get_size())
-        .sum();
-    assert!(
-        sent_bytes <= VIEW_BYTES,
-        "known issue: the first burst outlasts a view on a slow uplink: {sent_bytes} bytes"
-    );
+        let submissions = harness.output.submissions.iter();
+        let sent_bytes: usize = submissions
+            .map(|(recipients, envelope)| recipients.get_count() * envelope.get_size())
+            .sum();
+        assert!(sent_bytes <= VIEW_BYTES, "{sent_bytes} bytes");
+    }
 }

@@ -380,10 +380,12 @@ fn create_frames_from_replica() -> Vec<FromReplica<'static>> {
             FromReplica::AttachAnswer {
                 attach: ATTACH,
                 result: Ok(()),
+                is_revoked: false,
             },
             FromReplica::AttachAnswer {
                 attach: ATTACH,
                 result: Err(AttachError::TooManyLinks),
+                is_revoked: false,
             },
             FromReplica::Status(Box::new(status)),
         ])
@@ -399,7 +401,7 @@ fn create_requests() -> [Request<'static>; 5] {
         Action::Administer(DATA),
     ];
     actions.map(|action| Request {
-        session: SessionId(1),
+        session: SessionId(1).into(),
         epoch: Epoch(2),
         number: RequestNumber(4),
         acknowledged_through: RequestNumber(3),

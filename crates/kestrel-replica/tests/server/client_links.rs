@@ -206,7 +206,7 @@ impl<'a> RawClient<'a> {
 /// Returns a request in the first epoch of session 1, which acknowledges nothing.
 fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
     codec::encode(&Request {
-        session: SessionId(1),
+        session: SessionId(1).into(),
         epoch: Epoch(1),
         number: RequestNumber(number),
         acknowledged_through: RequestNumber(0),
@@ -268,7 +268,14 @@ fn attach_needs_the_mac_of_this_link_and_route() {
         client.send(&ToReplica::Attach(attach));
         let result = Err(AttachError::UnknownClient);
         client
-            .receive(|frame| *frame == FromReplica::AttachAnswer { attach, result })
+            .receive(|frame| {
+                *frame
+                    == FromReplica::AttachAnswer {
+                        attach,
+                        result,
+                        is_revoked: false,
+                    }
+            })
             .unwrap();
     }
     client.attach();

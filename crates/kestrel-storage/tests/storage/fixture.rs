@@ -134,7 +134,7 @@ fn create_history() -> Vec<(Arc<Batch>, Statement)> {
             .map(|_| random.gen_range(b'a'..b'q'))
             .collect();
         let request = Request {
-            session: SessionId(0),
+            session: SessionId(0).into(),
             epoch: Epoch(1),
             number: RequestNumber(index),
             acknowledged_through: RequestNumber(index.saturating_sub(1)),

@@ -385,6 +385,37 @@ fn unread_listing_blocks_no_other_command_of_its_key() {
 }
 
 #[test]
+fn result_and_note_that_wait_for_a_full_pipe_are_kept() {
+    let fixture = Fixture::create_cluster(4).start();
+    let (_reader, mut full_pipe) = std::io::pipe().unwrap();
+    // SAFETY: the command takes no pointer.
+    let capacity = unsafe {
+        libc::fcntl(
+            std::os::fd::AsRawFd::as_raw_fd(&full_pipe),
+            libc::F_GETPIPE_SZ,
+        )
+    };
+    std::io::Write::write_all(&mut full_pipe, &vec![0; capacity as usize]).unwrap();
+
+    for id in 1..=2 {
+        let mut command = fixture.create_command("order buy ACME 1 --price 1");
+        command
+            .stdout(full_pipe.try_clone().unwrap())
+            .stderr(full_pipe.try_clone().unwrap());
+        let _killed_process = Process(command.spawn().unwrap());
+        // The read waits for the key's lock, so the command has closed its session.
+        wait_until("the order rests", || {
+            let mut read = fixture.create_command(&format!("order get {id}"));
+            read.output().unwrap().status.success()
+        });
+    }
+
+    let notes = fixture.run("order resume");
+    assert_contains(&notes, "note: the earlier request 1 ");
+    assert_contains(&notes, "note: the earlier request 2 ");
+}
+
+#[test]
 fn max_age_includes_the_wait_for_the_session() {
     let fixture = Fixture::create_cluster(4).start();
     let key_lock = File::open(fixture.get_path("clients/client-0.key")).unwrap();
@@ -414,8 +445,7 @@ fn closed_pipe_skips_no_approval() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a command runs although it could not store an eviction")]
-fn known_issue_command_does_not_run_if_it_could_not_store_an_eviction() {
+fn command_does_not_run_if_it_could_not_store_an_eviction() {
     let fixture = Fixture::create_cluster(4).start();
     let path = fixture.get_path("configurations");
     std::os::unix::fs::symlink("missing/directory", &path).unwrap();
@@ -426,9 +456,10 @@ fn known_issue_command_does_not_run_if_it_could_not_store_an_eviction() {
         .output()
         .unwrap();
 
-    assert!(
-        !output.status.success(),
-        "known issue: a command runs although it could not store an eviction"
+    assert_eq!(output.status.code(), Some(1));
+    assert_contains(
+        &String::from_utf8_lossy(&output.stderr),
+        "would trust evicted keys",
     );
 }
 
@@ -503,7 +534,7 @@ fn note_that_cannot_be_written_blocks_no_request_and_is_kept() {
 }
 
 #[test]
-fn session_of_reads_closes_for_an_order_at_a_full_quota() {
+fn reads_take_no_session_of_the_quota() {
     let fixture = Fixture::create_cluster(4).start();
     fixture.run("firm set-quotas 0 sessions=1 --firm 0");
     fixture.run("market");
@@ -542,26 +573,10 @@ fn start_cluster_with_notes() -> Fixture {
 }
 
 #[test]
-#[should_panic(expected = "known issue: reads need order resume")]
-fn known_issue_reads_continue_behind_notes_at_a_full_quota() {
-    let fixture = start_cluster_with_notes();
-    let output = fixture.create_command("market").output().unwrap();
-    assert!(
-        output.status.success(),
-        "known issue: reads need order resume"
-    );
-}
-
-#[test]
-fn reads_behind_a_note_leave_half_of_the_window() {
+fn reads_continue_behind_notes_at_a_full_quota() {
     let fixture = start_cluster_with_notes();
 
-    let output = fixture.create_command("market").output().unwrap();
-
-    assert_contains(
-        &String::from_utf8_lossy(&output.stderr),
-        "kestrel order resume",
-    );
-    fixture.run("order resume");
     fixture.run("market");
+
+    assert_contains(&fixture.run("order resume"), "note: the earlier request 1 ");
 }

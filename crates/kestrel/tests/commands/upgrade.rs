@@ -250,7 +250,7 @@ async fn upgrade_keeps_unacknowledged_results() {
     replay_history(&fixture, ReplicaId(0), |observed| {
         let request = observed.request;
         let results = sessions
-            .entry((observed.client, request.session))
+            .entry((observed.client, request.session.id))
             .or_default();
         results.retain(|number, _| *number > request.acknowledged_through);
         if let Some(applied) = observed.applied
@@ -290,7 +290,7 @@ fn create_halt_approval(firm: ReplicaId) -> Envelope {
     });
     let requests =
         [Action::Open { nonce: 1 }, Action::Administer(&approval)].map(|action| Request {
-            session: SessionId(1),
+            session: SessionId(1).into(),
             epoch: Epoch(1),
             number: RequestNumber(1),
             acknowledged_through: RequestNumber(0),

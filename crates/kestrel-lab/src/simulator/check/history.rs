@@ -121,7 +121,7 @@ pub fn replay_batches<'a>(
                 executed.push(ExecutedRequest {
                     key: RequestKey {
                         client: outcome.client,
-                        session: outcome.request.session,
+                        session: outcome.request.session.id,
                         number: outcome.request.number,
                     },
                     epoch: outcome.request.epoch,

@@ -157,6 +157,12 @@ fn generate_version_4_request(random: &mut SmallRng) -> (Authority, Request) {
             let operation = ExtendedOperation::Market(MarketOperation::ChangeRules(change));
             return (Authority::Quorum, Request::Extended(operation.into()));
         }
+        6 if client_order_id.0 < 24 => {
+            ExtendedOperation::Market(MarketOperation::BeginLeaseEnding {
+                session,
+                cancels_orders: client_order_id.0 < 6,
+            })
+        }
         6 => ExtendedOperation::Market(MarketOperation::ArmSessionLease {
             session,
             timeout_us: 0,

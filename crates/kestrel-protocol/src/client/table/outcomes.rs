@@ -4,11 +4,11 @@ use super::{Evidence, SessionTable};
 use crate::client::session::{Entry, Phase};
 use crate::client::{ClientEnvironment, Event};
 use crate::codec;
-use crate::ids::SessionId;
 use crate::request::{Outcome, SessionError};
+use crate::session_key::SessionKey;
 
-/// Epoch discovery takes two attempts, and up to two more if the client closes other sessions meanwhile. More mean
-/// that other processes are opening the same session.
+/// Epoch discovery takes two attempts. More mean that other processes are opening the same session, or that the client
+/// closes hundreds of sessions per round trip.
 const OPEN_ATTEMPTS_MAX: u8 = 8;
 
 impl SessionTable {
@@ -45,6 +45,10 @@ impl SessionTable {
                 session.start_recovery(acknowledged_through.0, next_number.0, environment);
                 self.backlog += session.slots.len();
                 self.cached_count += session.get_cached_count();
+            }
+            (Outcome::Created { epoch, next_number }, Phase::Opening { .. }) => {
+                session.epoch = epoch;
+                session.start_recovery(next_number.0.saturating_sub(1), next_number.0, environment);
             }
             (Outcome::OutOfOrder { next_number }, _) if next_number.0 < entry.first_number => {
                 self.fail_session(index, SessionError::HistoryLost, environment);
@@ -152,18 +156,21 @@ impl SessionTable {
         self.backlog -= session.slots.len();
         self.cached_count -= session.get_cached_count();
         self.held_count -= session.get_held_count();
-        self.indexes.remove(&session.id);
+        self.indexes.remove(&session.key);
         self.free_indexes.push(index);
 
         session.abandon_requests(environment);
-        environment.handle_event(Event::SessionFailed {
-            session: session.id,
-            error,
-        });
+        environment.handle_session_event(
+            session.key.space,
+            Event::SessionFailed {
+                session: session.key.id,
+                error,
+            },
+        );
     }
 
-    pub fn abandon_session(&mut self, id: SessionId, environment: &mut dyn ClientEnvironment) {
-        if let Some(&index) = self.indexes.get(&id) {
+    pub fn abandon_session(&mut self, key: SessionKey, environment: &mut dyn ClientEnvironment) {
+        if let Some(&index) = self.indexes.get(&key) {
             self.fail_session(index, SessionError::Closed, environment);
         }
     }
