@@ -42,9 +42,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         };
 
         let session = &self.state.sessions[index];
-        let current = session
-            .epoch
-            .max(self.state.configuration.get_epoch_floor());
+        let current = self.state.configuration.skip_lost_epochs(session.epoch);
         if current.0.checked_add(1) == Some(request.epoch.0) {
             self.advance_epoch(index, nonce);
         } else if (session.epoch, session.nonce) != (request.epoch, nonce) {
@@ -89,11 +87,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             previous_epoch: session.epoch,
             previous_nonce: session.nonce,
         });
-        session.epoch.0 = session
-            .epoch
-            .max(self.state.configuration.get_epoch_floor())
-            .0
-            + 1;
+        session.epoch.0 = self.state.configuration.skip_lost_epochs(session.epoch).0 + 1;
         session.nonce = nonce;
     }
 
@@ -150,6 +144,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
                 .record_change(Change::ClosingRecorded(client, evicted.map(Box::new)));
         }
         self.acknowledge_outcomes(client, index, last_number);
+        let epoch = self.state.configuration.skip_lost_epochs(epoch);
         self.update_client(client, |state| {
             state.closed_epoch = state.closed_epoch.max(epoch);
             state.closed_number = state.closed_number.max(last_number);

@@ -11,8 +11,6 @@ use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
 /// Recoveries that the state lists. A further one replaces the last, and keeps its sequence.
 const RECOVERY_COUNT_MAX: usize = 64;
-/// The epochs that a recovery skips, because the lost history may have used them.
-const SKIPPED_EPOCH_COUNT: u32 = 1 << 22;
 
 /// What the history that a recovery has kept says about sessions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +45,14 @@ impl Configuration {
             .last()
             .map_or(Epoch(0), |recovery| recovery.epoch_floor)
     }
+
+    /// Returns the epoch that the next opening of a session with `epoch` must exceed.
+    pub(super) fn skip_lost_epochs(&self, epoch: Epoch) -> Epoch {
+        match self.get_epoch_floor() {
+            floor if epoch < floor => Epoch(floor.0 + epoch.0 % RecoveryPoint::EPOCH_STRIDE),
+            _ => epoch,
+        }
+    }
 }
 
 impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
@@ -77,13 +83,10 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         let epoch_max = (state.sessions.iter_sessions().map(|session| session.epoch))
             .chain(closed_epochs)
             .fold(state.configuration.get_epoch_floor(), Epoch::max);
-        // One client can raise its own epochs at will, which must not exhaust those of the others.
-        let epoch_floor = Epoch(
-            epoch_max
-                .0
-                .saturating_add(SKIPPED_EPOCH_COUNT)
-                .min(u32::MAX / 2),
-        );
+        // The lost history may have used a stride of further epochs, also in a session that has yet to pass the previous
+        // floor. One client can raise its own epochs at will, which must not exhaust those of the others.
+        let stride = RecoveryPoint::EPOCH_STRIDE;
+        let epoch_floor = Epoch((epoch_max.0 / stride + 2).min((1 << 31) / stride) * stride);
 
         let survivors = state.sessions.iter_sessions().map(|session| {
             let client = state.clients[session.client].registration.id;

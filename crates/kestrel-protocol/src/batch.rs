@@ -76,6 +76,12 @@ pub struct RecoveryPoint {
     pub epoch_floor: Epoch,
 }
 
+impl RecoveryPoint {
+    /// `epoch_floor` is a multiple of it, and so is the number of epochs that a surviving session skips. The remainder of
+    /// its epoch therefore still counts its openings.
+    pub const EPOCH_STRIDE: u32 = 1 << 22;
+}
+
 impl BatchKind {
     /// The kind of every proposed batch that may hold requests.
     pub const PROPOSED: Self = Self::Requests(RulesVersion::CURRENT);

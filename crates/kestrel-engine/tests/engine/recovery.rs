@@ -1,5 +1,6 @@
 //! The state after a salvage that has lost the end of the history.
 
+use kestrel_protocol::batch::RecoveryPoint;
 use std::sync::Arc;
 
 use kestrel_engine::Engine;
@@ -175,4 +176,36 @@ fn session_that_was_closed_before_a_recovery_is_reported_as_closed() {
             fixture.assert_outcome(lost, Outcome::Refused(SessionError::HistoryLost));
         }
     }
+}
+
+/// Returns the epoch that the next opening of session 0 must exceed.
+fn read_current_epoch(fixture: &mut Fixture) -> u32 {
+    match fixture.execute_requests(CLIENT, &[create_open_request(0, u32::MAX, 9)])[0] {
+        Outcome::Refused(SessionError::WrongEpoch { current }) => current.0,
+        outcome => panic!("unexpected outcome {outcome:?}"),
+    }
+}
+
+#[test]
+fn recoveries_skip_whole_strides_of_epochs_and_closing_lowers_none() {
+    let mut fixture = Fixture::new(Limits::default());
+    let mut epoch = read_current_epoch(&mut fixture);
+    for is_opened in [false, true, false] {
+        execute_empty_batch(&mut fixture, BatchKind::Recovery(RulesVersion::CURRENT));
+        let previous_epoch = std::mem::replace(&mut epoch, read_current_epoch(&mut fixture));
+        assert!(epoch > previous_epoch);
+        assert_eq!((epoch - previous_epoch) % RecoveryPoint::EPOCH_STRIDE, 0);
+        if is_opened {
+            epoch += 1;
+            fixture.execute_requests(CLIENT, &[create_open_request(0, epoch, 8)]);
+            assert_eq!(read_current_epoch(&mut fixture), epoch);
+        }
+    }
+
+    let close = Request {
+        epoch: Epoch(epoch - 2 * RecoveryPoint::EPOCH_STRIDE),
+        ..create_request(0, Action::Close)
+    };
+    fixture.assert_outcome(close, Outcome::Closed);
+    assert_eq!(read_current_epoch(&mut fixture), epoch);
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kestrel_book::{ClientTag, Date, ExtendedOperation};
 use kestrel_client::{ClientId, Cursor, SessionId};
+use kestrel_protocol::batch::RecoveryPoint;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Position, Timestamp};
 use kestrel_protocol::stream::HistoryId;
@@ -70,7 +71,10 @@ impl SessionNote {
     /// refusal at a limit begin one, and in both cases requests may have been refused without a note.
     fn may_lack_refusals(&self, epoch: Option<Epoch>) -> bool {
         self.control_epoch
-            .is_some_and(|note_epoch| Some(note_epoch.next()) < epoch)
+            .zip(epoch)
+            .is_some_and(|(note_epoch, epoch)| {
+                note_epoch < epoch && (epoch.0 - note_epoch.0) % RecoveryPoint::EPOCH_STRIDE != 1
+            })
     }
 
     fn from_store(

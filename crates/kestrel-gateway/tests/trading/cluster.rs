@@ -11,6 +11,7 @@ use kestrel_book::{
 };
 use kestrel_client::{Acknowledgement, ClientId, Command, Cursor, RequestNumber, SessionId, Start};
 use kestrel_gateway::{Answer, ClusterLink, EncodedAnswer, GatewayError, LinkEvent};
+use kestrel_protocol::batch::RecoveryPoint;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Now, Position, ReplicaId, RulesVersion, Sequence, Timestamp};
 use kestrel_protocol::quota::{ReachedLimit, Resource};
@@ -280,7 +281,7 @@ impl Cluster {
     /// Skips as many epochs of every session as a recovery batch does.
     pub fn skip_epochs(&mut self) {
         for session in self.sessions.values_mut() {
-            session.epoch.0 += 1 << 22;
+            session.epoch.0 += 2 * RecoveryPoint::EPOCH_STRIDE;
         }
     }
 

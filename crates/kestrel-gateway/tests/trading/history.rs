@@ -8,7 +8,7 @@ use crate::cluster::Pace;
 use crate::recovery::{
     BUY, CONFIRMATION_DURATION, lose_directory, restart_gateway, start_with_orders,
 };
-use crate::world::{ALPHA, World};
+use crate::world::{ALPHA, CLIENT, World};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum GatewayState {
@@ -164,8 +164,7 @@ fn known_issue_standby_cannot_announce_the_loss_of_a_whole_session() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the retransmission is not entered")]
-fn known_issue_retransmission_after_a_lossless_salvage_is_not_entered() {
+fn retransmission_after_a_lossless_salvage_is_entered() {
     let mut world = start_with_orders();
     world.run_for(CONFIRMATION_DURATION);
     world.kill_gateway(0);
@@ -177,10 +176,26 @@ fn known_issue_retransmission_after_a_lossless_salvage_is_not_entered() {
     world.log_on(ALPHA, false);
     world.run_for(Duration::from_secs(3));
 
-    let answer = world.traders[ALPHA].inbox.pop_back().unwrap();
-    assert!(
-        answer.get_value(380) != Some("0"),
-        "known issue: the retransmission is not entered"
-    );
-    answer.assert_fields("150=4|11=cancel");
+    world.expect_message("150=4|11=cancel");
+    world.expect_silence();
+}
+
+#[test]
+fn salvage_does_not_hide_a_refusal_that_an_older_directory_lacks() {
+    let mut world = start_with_orders();
+    world.run_for(CONFIRMATION_DURATION);
+    let image = world.hosts[0].disk.copy_image();
+    world.get_cluster().suspended_clients.insert(CLIENT);
+    world.send_message(&format!("D 11=refused|{BUY}|38=1"));
+    world.expect_message("380=4");
+    world.kill_gateway(0);
+    world.hosts[0].disk.restore_image(image);
+    world.get_cluster().reinstate_clients();
+    let history_length = world.get_cluster().get_history_length();
+    recover_cluster(&mut world, history_length, 0);
+    world.get_cluster().skip_epochs();
+
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.expect_message("35=j|379=refused|380=0");
 }
