@@ -114,6 +114,8 @@ pub struct Session {
     notice_time: Option<Duration>,
     /// A resend on this connection may have skipped notices.
     has_gap_filled: bool,
+    /// A resend on this connection has skipped application messages, and the trader has been told.
+    has_announced_discard: bool,
     resend: Option<Resend>,
 }
 
@@ -141,6 +143,7 @@ impl Session {
             notice_version: 0,
             notice_time: None,
             has_gap_filled: false,
+            has_announced_discard: false,
             resend: None,
         }
     }

@@ -8,6 +8,9 @@ use crate::store::queue::{QueuedMessage, SentRun};
 
 /// Application messages that one session repeats per round.
 const RESENT_MESSAGES_PER_ROUND_MAX: usize = 256;
+const DISCARDED_HEADLINE: &str = "Execution reports were not resent";
+const DISCARDED_TEXT: &str = "Some of the requested messages were too old to resend, and have been \
+    gap-filled. Reconcile the fills with the venue's trade record.";
 
 impl SessionCall<'_> {
     /// Repeats the application messages of a range, and gap-fills the other numbers. A `last_number` of 0 means no end.
@@ -27,6 +30,12 @@ impl SessionCall<'_> {
             number => number.min(last_outgoing),
         };
         let mut numbers = first_number.max(1)..last_number + 1;
+        if numbers.start <= self.store.counters.last_discarded_number
+            && !std::mem::replace(&mut self.session.has_announced_discard, true)
+        {
+            self.store
+                .queue_news(None, DISCARDED_HEADLINE, DISCARDED_TEXT);
+        }
         let running_numbers = self.take_resend_numbers();
         if let Some(running) = &running_numbers {
             numbers = numbers.start.min(running.start)..numbers.end.max(running.end);

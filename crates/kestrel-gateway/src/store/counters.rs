@@ -104,6 +104,8 @@ pub struct Counters {
     pub first_unconfirmed_index: u64,
     /// The trader may have received the unsent messages before this index under other numbers.
     pub resend_end_index: u64,
+    /// The highest MsgSeqNum of an application message that is too old to resend, or 0.
+    pub last_discarded_number: u64,
     /// The events of the current key cannot produce all the messages before this index again.
     pub irreplaceable_end_index: u64,
 

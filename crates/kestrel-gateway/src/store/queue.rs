@@ -162,10 +162,23 @@ impl SessionStore {
         counters.first_unconfirmed_index = counters.first_unconfirmed_index.max(first_kept_index);
         self.remove_rows_before(Table::Messages, first_kept_index);
 
-        let first_kept_number = self
-            .iter_rows::<SentRun>(..)
-            .find(|(_, run)| run.first_index + run.message_count > first_kept_index)
-            .map_or(first_number, |(number, _)| number);
+        let (mut first_kept_number, mut last_discarded_number) = (first_number, 0);
+        for (number, run) in self.iter_rows::<SentRun>(..) {
+            let discarded_count = first_kept_index
+                .saturating_sub(run.first_index)
+                .min(run.message_count);
+            if discarded_count > 0 {
+                last_discarded_number = number + discarded_count - 1;
+            }
+            if discarded_count < run.message_count {
+                first_kept_number = number;
+                break;
+            }
+        }
+        self.counters.last_discarded_number = self
+            .counters
+            .last_discarded_number
+            .max(last_discarded_number);
         self.remove_rows_before(Table::SentRuns, first_kept_number);
     }
 
@@ -223,6 +236,7 @@ impl SessionStore {
         counters.needs_reset = false;
         counters.sequence_start_time = None;
         counters.redelivery_end_number = 0;
+        counters.last_discarded_number = 0;
         counters.decisions.revision += 1;
         counters.decisions.reset_count = counters.decisions.reset_count.wrapping_add(1);
         self.requeue_unconfirmed_messages();

@@ -178,3 +178,28 @@ fn large_resend_is_spread_over_rounds_and_delays_no_other_trader() {
     assert!(names.eq((0..=REPORT_COUNT).map(|index| index.to_string())));
     assert_eq!(trader.gap_count, 0);
 }
+
+#[test]
+fn resend_that_skips_a_discarded_report_is_followed_by_news() {
+    const SENT_MESSAGES_MAX: usize = 250_000;
+
+    let mut world = World::start();
+    let first_number = world.traders[ALPHA].last_received + 1;
+    for index in 0..=SENT_MESSAGES_MAX {
+        world.send_message("H 11=a|54=1");
+        if index % 4000 == 0 {
+            world.run_for(Duration::from_millis(20));
+        }
+    }
+    world.settle();
+    assert_eq!(
+        world.traders[ALPHA].inbox.drain(..).count(),
+        SENT_MESSAGES_MAX + 1
+    );
+
+    let second_number = first_number + 1;
+    world.send_message(&format!("2 7={second_number}|16={second_number}"));
+    world.expect_silence();
+    world.send_message(&format!("2 7={first_number}|16={second_number}"));
+    world.expect_message("35=B").assert_text_contains("too old");
+}
