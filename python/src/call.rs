@@ -19,6 +19,7 @@ use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::errors::NotSentError;
+use crate::process_bound::ProcessBound;
 
 /// A blocked call runs Python's signal handlers at this interval, so that Ctrl-C ends it.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -66,7 +67,7 @@ impl Timers {
             Python::attach(|py| convert(py, output)?.into_py_any(py))
         };
         Call {
-            future: Mutex::new(Some(Box::pin(future))),
+            future: Mutex::new(Some(Box::pin(future) as BoxedFuture)).into(),
             waker: OnceLock::new(),
             timers: self.clone(),
         }
@@ -75,9 +76,10 @@ impl Timers {
 
 impl Drop for Timers {
     fn drop(&mut self) {
-        // Joining the thread would never return in the child of a fork.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+        match self.runtime.take() {
+            Some(runtime) if std::process::id() == self.process_id => runtime.shutdown_background(),
+            // In the child of a fork, the thread may have left a lock held.
+            runtime => std::mem::forget(runtime),
         }
     }
 }
@@ -93,7 +95,7 @@ impl Wake for ThreadWaker {
 /// One wait of one caller. Deleting it abandons the wait.
 #[pyclass(frozen, generic, module = "kestrel._native")]
 pub struct Call {
-    future: Mutex<Option<BoxedFuture>>,
+    future: ProcessBound<Mutex<Option<BoxedFuture>>>,
     /// Set for a call on an event loop.
     waker: OnceLock<Waker>,
     timers: Arc<Timers>,

@@ -11,6 +11,7 @@ use crate::arguments::{convert_integer, convert_timeout, create_value_error};
 use crate::call::{Call, Timers};
 use crate::errors::{ConfigurationError, convert_error, convert_stream_error};
 use crate::leases::Leases;
+use crate::process_bound::ProcessBound;
 use crate::session::{Session, convert_value};
 use crate::stream::Stream;
 
@@ -47,8 +48,8 @@ fn parse_start(text: &str) -> PyResult<Start> {
 
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Client {
-    client: kestrel_client::Client,
-    leases: Leases,
+    client: ProcessBound<kestrel_client::Client>,
+    leases: ProcessBound<Leases>,
     timers: Arc<Timers>,
 }
 
@@ -78,8 +79,10 @@ impl Client {
         let endpoints = Endpoints::from_config(&config);
         let client = py.detach(|| kestrel_client::Client::connect(endpoints, id, key, options));
         Ok(Self {
-            client: client.map_err(|error| ConfigurationError::new_err(error.to_string()))?,
-            leases: Leases::default(),
+            client: client
+                .map_err(|error| ConfigurationError::new_err(error.to_string()))?
+                .into(),
+            leases: Leases::default().into(),
             timers: Timers::start()?,
         })
     }
@@ -118,6 +121,7 @@ impl Client {
     }
 
     fn arm_lease(&self, session_id: &Bound<'_, PyAny>, timeout: f64) -> PyResult<Call> {
+        self.timers.check_process()?;
         let id = SessionId(convert_integer("session_id", session_id)?);
         let timeout = convert_timeout("lease_seconds", timeout)?;
         if self.leases.check_lease(session_id.py(), id).is_ok() {
@@ -138,6 +142,7 @@ impl Client {
     }
 
     fn check_lease(&self, session_id: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.timers.check_process()?;
         let id = SessionId(convert_integer("session_id", session_id)?);
         self.leases.check_lease(session_id.py(), id)
     }
@@ -149,8 +154,9 @@ impl Client {
         Ok(self.timers.create_call(future, convert_value))
     }
 
-    fn get_overload(&self) -> Option<String> {
-        self.client.get_overload().map(|cause| cause.to_string())
+    fn get_overload(&self) -> PyResult<Option<String>> {
+        self.timers.check_process()?;
+        Ok(self.client.get_overload().map(|cause| cause.to_string()))
     }
 
     fn close(&self) -> Call {

@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use crate::arguments::{convert_timeout, parse_text};
 use crate::call::{Call, Timers};
 use crate::errors::{StreamError, convert_error, convert_stream_error};
+use crate::process_bound::ProcessBound;
 
 fn convert_depth_error(py: Python<'_>, error: DepthError) -> PyErr {
     match error {
@@ -72,7 +73,7 @@ struct Reader {
 
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct DepthFeed {
-    reader: Arc<Mutex<Reader>>,
+    reader: ProcessBound<Arc<Mutex<Reader>>>,
     depth: Arc<std::sync::Mutex<ReceivedDepth>>,
     timers: Arc<Timers>,
 }
@@ -102,7 +103,7 @@ impl DepthFeed {
 
         let changes = Changes::default();
         Ok(Self {
-            reader: Arc::new(Reader { feed, changes }.into()),
+            reader: Arc::new(Mutex::new(Reader { feed, changes })).into(),
             depth: Arc::new(depth.into()),
             timers,
         })

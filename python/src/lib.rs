@@ -15,6 +15,7 @@ mod event_labels;
 mod leases;
 mod operations;
 mod pending;
+mod process_bound;
 mod session;
 mod stream;
 

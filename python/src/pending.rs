@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::arguments::convert_timeout;
 use crate::call::{Call, Timers};
 use crate::errors::{RejectedError, convert_error, encode_receipt};
+use crate::process_bound::ProcessBound;
 
 /// Returns a `kestrel.OrderResult`.
 fn convert_order_result(
@@ -83,7 +84,7 @@ pub struct Pending {
     client_order_id: u64,
     request_timeout: Duration,
     timers: Arc<Timers>,
-    state: Arc<Mutex<PendingState>>,
+    state: ProcessBound<Arc<Mutex<PendingState>>>,
 }
 
 impl Pending {
@@ -98,7 +99,7 @@ impl Pending {
             client_order_id: id.0,
             request_timeout,
             timers,
-            state: Arc::new(PendingState::Unreceived(pending).into()),
+            state: Arc::new(Mutex::new(PendingState::Unreceived(pending))).into(),
         }
     }
 }

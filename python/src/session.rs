@@ -19,6 +19,7 @@ use crate::errors::{convert_error, encode_receipt, format_reason};
 use crate::leases::Leases;
 use crate::operations::convert_operation;
 use crate::pending::Pending;
+use crate::process_bound::ProcessBound;
 
 /// Returns a `kestrel.Response`. It has no quantities unless it answers an order, cancel or replace.
 fn convert_response(py: Python<'_>, response: &Response) -> PyResult<Py<PyAny>> {
@@ -57,8 +58,8 @@ pub fn convert_value<T: Serialize>(
 
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Session {
-    session: kestrel_client::Session,
-    _leases: Leases,
+    session: ProcessBound<kestrel_client::Session>,
+    _leases: ProcessBound<Leases>,
     timers: Arc<Timers>,
     request_timeout: Duration,
 }
@@ -71,8 +72,8 @@ impl Session {
         request_timeout: Duration,
     ) -> Self {
         Self {
-            session,
-            _leases: leases,
+            session: session.into(),
+            _leases: leases.into(),
             timers,
             request_timeout,
         }
@@ -94,8 +95,9 @@ impl Session {
         self.session.get_id().0
     }
 
-    fn get_next_number(&self) -> u64 {
-        self.session.get_next_number().0
+    fn get_next_number(&self) -> PyResult<u64> {
+        self.timers.check_process()?;
+        Ok(self.session.get_next_number().0)
     }
 
     fn get_recovered(&self, py: Python<'_>) -> PyResult<Vec<Py<PyAny>>> {
@@ -163,12 +165,14 @@ impl Session {
     }
 
     fn void(&self, number: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.timers.check_process()?;
         let number = RequestNumber(convert_integer("number", number)?);
         self.session.void(number);
         Ok(())
     }
 
     fn acknowledge(&self, through: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.timers.check_process()?;
         let through = RequestNumber(convert_integer("through", through)?);
         self.session.acknowledge(through);
         Ok(())

@@ -19,6 +19,7 @@ use crate::errors::{StreamError, convert_stream_error};
 use crate::event_guard::{CallSite, EventGuard};
 use crate::event_labels::find_tags;
 use crate::operations::decode_labels;
+use crate::process_bound::ProcessBound;
 
 /// Events in one `kestrel.Update`.
 const UPDATE_EVENTS_MAX: usize = 4096;
@@ -201,7 +202,7 @@ impl Reader {
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Stream {
     /// `None` once it is closed.
-    reader: Arc<Mutex<Option<Reader>>>,
+    reader: ProcessBound<Arc<Mutex<Option<Reader>>>>,
     is_closed: watch::Sender<bool>,
     received: watch::Receiver<Progress>,
     timers: Arc<Timers>,
@@ -237,7 +238,7 @@ impl Stream {
             taken_event: None,
         };
         Ok(Self {
-            reader: Arc::new(Some(reader).into()),
+            reader: Arc::new(Mutex::new(Some(reader))).into(),
             is_closed: watch::Sender::new(false),
             received,
             timers,
@@ -336,6 +337,9 @@ impl Stream {
 
     /// Ends the subscription. If a read holds the stream, that read ends it.
     fn close(&self) {
+        if self.timers.check_process().is_err() {
+            return;
+        }
         self.is_closed.send_replace(true);
         if let Ok(mut reader) = self.reader.try_lock() {
             *reader = None;

@@ -33,8 +33,8 @@ pub enum LeaseLoss {
     /// A later call of this client has armed the same session.
     #[error("a later lease of this client has replaced it")]
     Replaced,
-    /// `SessionError::WrongEpoch` means that another process has armed the same session.
-    #[error("the session of its renewals has failed: {0}")]
+    /// `SessionError::WrongEpoch` means that another process has armed the same session. So can `Closed`.
+    #[error("the session of its renewals has failed: {0}{cause}", cause = describe_closer(*.0))]
     SessionFailed(SessionError),
     /// The renewals continue.
     #[error("a renewal was rejected: {0}")]
@@ -42,6 +42,13 @@ pub enum LeaseLoss {
     /// [`Client::close`] has been called.
     #[error("the client is closed")]
     Closed,
+}
+
+fn describe_closer(error: SessionError) -> &'static str {
+    match error {
+        SessionError::Closed => " by another process that has armed it since, or by the firm",
+        _ => "",
+    }
 }
 
 /// The state of one lease. Its address identifies that lease.
