@@ -36,15 +36,3 @@ Test: `known_issue_true_backup_is_refused_once_its_signers_are_replaced`.
 If at most `f` signers are still members, the evicted keys and `f` liars can sign any history with the same signers. A rule
 that accepts the true file by itself accepts the forged one. Only a hash chain to a current proof tells them apart, and
 a file by itself does not hold one.
-
-## A fork that no file shows
-
-Test: `known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork`.
-
-Preferring the history with the later timestamp was tried, and [lost completed requests](bug-salvage-drops-checkpoint-after-clock-step.md):
-without the batches in between, a step back of the clocks looks the same. A recovery batch [tells them apart](bug-second-salvage-restores-old-history.md), so this remains for the forks of earlier releases.
-
-## Not attempted
-
-Test: `known_issue_damaged_base_is_not_fetched_again`. A peer has the same base only if it has pruned to the same checkpoint.
-The signed log stays exportable, and the next prune replaces the base.

@@ -76,6 +76,8 @@ pub struct Background {
     next_read_warning_at: Duration,
     next_scrub_at: Duration,
     scrub_sequence: Sequence,
+    next_base_scrub_at: Duration,
+    base_chunk_index: u32,
 }
 
 impl Background {
@@ -106,6 +108,8 @@ impl Background {
             next_read_warning_at: Duration::ZERO,
             next_scrub_at: store.options.scrub_delay,
             scrub_sequence: Sequence(0),
+            next_base_scrub_at: store.options.scrub_delay,
+            base_chunk_index: 0,
         }
     }
 
@@ -135,6 +139,7 @@ impl Background {
         }
 
         self.scrub_archive(now);
+        self.scrub_base(now);
         if let Some((request, answer)) = backfill_answer {
             self.backfill
                 .handle_answer(now, request, answer, &mut self.archive)?;
@@ -200,6 +205,31 @@ impl Background {
             self.scrub_sequence = next_sequence.unwrap_or_default();
             self.next_scrub_at =
                 now + next_sequence.map_or(SCRUB_PASS_INTERVAL, |_| SCRUB_BLOCK_INTERVAL);
+        }
+    }
+
+    /// Reads the next chunk of the archive's base. If it is damaged, the backfill asks the peers for that checkpoint.
+    fn scrub_base(&mut self, now: Duration) {
+        if now < self.next_base_scrub_at {
+            return;
+        }
+        let index = std::mem::take(&mut self.base_chunk_index);
+        self.next_base_scrub_at = now + SCRUB_PASS_INTERVAL;
+        let Ok(Some(sequence)) = self.store.find_base_sequence() else {
+            return;
+        };
+        match self.store.check_base_chunk(sequence, index) {
+            Ok(true) => {
+                self.base_chunk_index = index + 1;
+                self.next_base_scrub_at = now + SCRUB_BLOCK_INTERVAL;
+            }
+            Err(error) if error.is_damage() => {
+                self.warnings.push(format!(
+                    "{error}; it is fetched if a peer has that checkpoint, and otherwise the next prune replaces it"
+                ));
+                self.backfill.request_base(sequence);
+            }
+            _ => {}
         }
     }
 
@@ -403,31 +433,25 @@ impl Background {
         mut runs: Vec<Arc<FinalRun>>,
     ) -> PeerMessage {
         let range = runs.first().map(|run| SequenceRange::from_run(run));
-        if range.is_none_or(|range| range.first > first_sequence) {
+        // The file with the last batch of the base may remain, and a peer with a damaged base asks for that batch.
+        let is_base = first_sequence.next() == self.archive.get_first_sequence();
+        if is_base || range.is_none_or(|range| range.first > first_sequence) {
             let pin_sequence_max = range.map_or(Sequence(0), |range| range.last);
             let offer = self
                 .store
                 .find_base_offer(first_sequence, pin_sequence_max)
                 .ok()
                 .flatten();
-            if let Some(offer) =
-                offer.filter(|offer| offer.proof.has_correct_signer(&self.store.cluster))
-            {
+            let base_sequence = Sequence(self.archive.get_first_sequence().0 - 1);
+            let offer = offer.or_else(|| {
+                let base = Some(base_sequence).filter(|base| first_sequence <= *base)?;
+                self.archive.find_point(base).map(Store::create_empty_offer)
+            });
+            if let Some(offer) = offer {
                 return PeerMessage::BaseOffer {
                     first_sequence,
                     checkpoint: Arc::new(offer),
                 };
-            }
-            // Without a usable base, the peer can still fetch the batches after it.
-            let unpruned_sequence = self.archive.get_first_sequence();
-            if first_sequence < unpruned_sequence {
-                runs.extend(
-                    self.archive
-                        .read_run(unpruned_sequence)
-                        .ok()
-                        .flatten()
-                        .map(Arc::new),
-                );
             }
         }
         runs.retain(|run| is_within_run_limits(&run.batches));

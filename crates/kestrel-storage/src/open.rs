@@ -48,6 +48,7 @@ impl Store {
         let shared = Shared::new(self.lock()?);
         let durability_warning = self.check_durability()?;
         let mut recovery = Recovery::begin(self, Arc::clone(&shared))?;
+        self.remove_fork()?;
         let checkpoint = recovery.recover_checkpoint()?;
         let stable = recovery.recover_stable_checkpoint()?;
         let checkpoint_sequence = checkpoint

@@ -188,7 +188,7 @@ impl Store {
     }
 
     /// Returns the run that begins with `sequence`, from the archive or the log.
-    fn find_final_run(&self, sequence: Sequence) -> Result<Option<FinalRun>> {
+    pub(crate) fn find_final_run(&self, sequence: Sequence) -> Result<Option<FinalRun>> {
         if let Some(run) = self.find_archived_run(sequence)? {
             return Ok(Some(run));
         }

@@ -2,7 +2,8 @@
 //!
 //! Each request goes to the next peer, so none sets the pace. A peer that has failed is asked again only after
 //! `backfill_retry_interval`, or for batches that all others lack. If the peers have pruned the start of a gap, the
-//! pass ends by fetching the checkpoint from which their archives continue.
+//! pass ends by fetching the checkpoint from which their archives continue. If none is credible, an empty base records
+//! where the archive begins.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -60,8 +61,10 @@ struct Pass {
     restart_sequence: Option<Sequence>,
     /// Whether something that was given up may still be available, because a peer was silent or a transfer failed.
     is_incomplete: bool,
-    /// Each peer's verified offer that has not been tried.
+    /// Each peer's offer that has not been tried. Once every gap has been, only the credible ones remain.
     offers: BTreeMap<ReplicaId, Arc<StableCheckpoint>>,
+    /// The highest sequence through which a peer says that it has pruned.
+    pruned_sequence: Sequence,
     /// Set once every gap has been tried.
     remaining_gaps: Option<Vec<SequenceRange>>,
     transfer: Option<BaseTransfer>,
@@ -97,6 +100,8 @@ pub(crate) struct Backfill {
     unfillable_gaps: Vec<SequenceRange>,
     /// A checkpoint has been fetched for the gaps through this sequence.
     covered_sequence: Sequence,
+    /// This replica's base, if it is damaged, and the peers that have not been asked for it.
+    damaged_base: Option<(Sequence, Vec<ReplicaId>)>,
     deadline: Duration,
 }
 
@@ -116,6 +121,7 @@ impl Backfill {
             incomplete_pass_count: 0,
             unfillable_gaps: Vec::new(),
             covered_sequence: Sequence(0),
+            damaged_base: None,
             deadline: Duration::ZERO,
         }
     }
@@ -134,6 +140,27 @@ impl Backfill {
         if self.unanswered.is_none() {
             self.deadline = Duration::ZERO;
         }
+    }
+
+    /// Asks each peer once for the checkpoint at `sequence`, which is the damaged base.
+    pub fn request_base(&mut self, sequence: Sequence) {
+        let ids = self.store.cluster.iter_replicas();
+        let peers = ids.filter(|id| *id != self.store.replica).collect();
+        self.damaged_base = Some((sequence, peers));
+        self.reset_deadline();
+    }
+
+    fn is_damaged_base(&self, sequence: Sequence) -> bool {
+        (self.damaged_base.as_ref()).is_some_and(|(base, _)| *base == sequence)
+    }
+
+    /// A peer answers a request for the last batch of its base with an offer.
+    fn request_base_offer(&mut self) -> Option<BackfillRequest> {
+        let (first_sequence, peers) = self.damaged_base.as_mut()?;
+        let subject = BackfillSubject::Runs {
+            first_sequence: *first_sequence,
+        };
+        peers.pop().map(|peer| BackfillRequest { peer, subject })
     }
 
     /// Returns the request to send, if one is due.
@@ -155,7 +182,7 @@ impl Backfill {
         }
 
         self.unanswered = match self.request_runs(now, archive)? {
-            None => self.request_base_chunk(archive)?,
+            None => (self.request_base_chunk(archive)?).or_else(|| self.request_base_offer()),
             request => request,
         };
         if self.unanswered.is_some() {
@@ -165,6 +192,21 @@ impl Backfill {
 
         self.deadline = now + self.store.options.backfill_retry_interval;
         let pass = std::mem::take(&mut self.pass);
+        self.damaged_base = None;
+        self.clear_failures();
+        if let Some(gap) = archive.find_gaps().first()
+            && gap.first == archive.get_first_sequence()
+            && gap.last <= pass.pruned_sequence
+            && !pass.is_incomplete
+            && self
+                .store
+                .list_checkpoints(PIN_DIRECTORY)?
+                .iter()
+                .all(|pin| *pin != gap.last)
+        {
+            self.store.write_empty_base(gap.last)?;
+            archive.reload_index()?;
+        }
         if pass.is_incomplete {
             self.incomplete_pass_count = self.incomplete_pass_count.saturating_add(1);
         } else {
@@ -240,6 +282,16 @@ impl Backfill {
         if self.pass.is_incomplete && self.incomplete_pass_count < INCOMPLETE_PASS_COUNT_MAX {
             self.pass.offers.clear();
         }
+        let (cluster, offers) = (&self.store.cluster, self.pass.offers.clone());
+        // Rule M5: evicted keys can sign any state, so `f + 1` members must have signed it or must offer it.
+        self.pass.offers.retain(|_, offer| {
+            let equal_offers = offers
+                .values()
+                .filter(|other| other.proof.body == offer.proof.body);
+            offer.proof.has_correct_signer(cluster)
+                || (equal_offers.count() > cluster.get_fault_limit()
+                    && offer.proof.find_configuration(cluster).is_some())
+        });
         Ok(None)
     }
 
@@ -252,6 +304,7 @@ impl Backfill {
                     return Ok(Some(request));
                 }
                 match transfer.writer.finish_file(&self.store) {
+                    Ok(()) if self.is_damaged_base(transfer.gap_end) => self.damaged_base = None,
                     Ok(()) => self.covered_sequence = transfer.gap_end,
                     // A concurrent prune or export has removed the temporary file.
                     Err(error) if error.is_not_found() => self.pass.is_incomplete = true,
@@ -277,6 +330,14 @@ impl Backfill {
         archive: &mut Archive,
     ) -> Result<Option<BaseTransfer>> {
         let point = offer.manifest.point;
+        if self.is_damaged_base(point.sequence) && archive.find_point(point.sequence) == Some(point)
+        {
+            return Ok(Some(BaseTransfer {
+                peer,
+                writer: BaseWriter::create(&self.store, ARCHIVE_DIRECTORY, offer)?,
+                gap_end: point.sequence,
+            }));
+        }
         let gap = archive
             .find_gaps()
             .into_iter()
@@ -358,6 +419,13 @@ impl Backfill {
             (Some(gap), PeerMessage::BaseOffer { checkpoint, .. }) => {
                 self.handle_offer(now, request.peer, gap, checkpoint)
             }
+            (None, PeerMessage::BaseOffer { checkpoint, .. })
+                if self.is_damaged_base(checkpoint.manifest.point.sequence)
+                    && checkpoint.proof.body == checkpoint.manifest.to_vote()
+                    && checkpoint.proof.has_correct_signer(&self.store.cluster) =>
+            {
+                self.pass.offers.insert(request.peer, checkpoint);
+            }
             _ => {}
         }
         Ok(())
@@ -377,12 +445,10 @@ impl Backfill {
         offer: Arc<StableCheckpoint>,
     ) {
         let sequence = offer.manifest.point.sequence;
-        if sequence < gap.first
-            || offer.proof.body != offer.manifest.to_vote()
-            || !offer.proof.has_correct_signer(&self.store.cluster)
-        {
+        if sequence < gap.first || offer.proof.body != offer.manifest.to_vote() {
             return self.record_failure(now, peer);
         }
+        self.pass.pruned_sequence = self.pass.pruned_sequence.max(sequence);
         self.record_later_start(peer, sequence.min(gap.last).next());
         self.pass.offers.insert(peer, offer);
     }

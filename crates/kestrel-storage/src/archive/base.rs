@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::checkpoint::{StableCheckpoint, compute_chunk_digest};
+use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::checkpoint::{
+    CheckpointProof, Manifest, StableCheckpoint, compute_chunk_digest,
+};
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 
 use super::backfill::{BackfillRequest, BackfillSubject};
@@ -37,6 +40,34 @@ impl Store {
             }
         }
         Ok(None)
+    }
+
+    /// Reads the chunk at `index` of the base at `sequence`, with its manifest and proof. Returns whether it exists.
+    pub(crate) fn check_base_chunk(&self, sequence: Sequence, index: u32) -> Result<bool> {
+        let (file, manifest) = self.open_checkpoint(ARCHIVE_DIRECTORY, sequence)?;
+        self.read_proof(ARCHIVE_DIRECTORY, &manifest)?;
+        Ok(!self.read_chunk(&file, &manifest, index)?.is_empty())
+    }
+
+    /// Returns an offer that says only that the archive begins after `point`. Nobody fetches it, because it has no proof.
+    pub(crate) fn create_empty_offer(point: HistoryPoint) -> StableCheckpoint {
+        let manifest = Manifest::new(point, &[], 1);
+        let proof = CheckpointProof {
+            body: manifest.to_vote(),
+            signatures: Vec::new(),
+        };
+        StableCheckpoint { manifest, proof }
+    }
+
+    /// Records that the archive begins after `sequence`, of which no peer has a credible state. Like a damaged base, the
+    /// empty file permits a signed log and a prune, which replaces it.
+    pub(crate) fn write_empty_base(&self, sequence: Sequence) -> Result<()> {
+        self.open_file(
+            &format_checkpoint_path(ARCHIVE_DIRECTORY, sequence),
+            OpenMode::Create,
+        )?
+        .sync()?;
+        self.sync_directory(ARCHIVE_DIRECTORY)
     }
 }
 

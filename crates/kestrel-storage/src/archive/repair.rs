@@ -275,7 +275,7 @@ impl Store {
 
     /// Checks every block in the archive of a stopped replica, and drops the damaged ones, which the replica fetches
     /// again after its start. Returns the paths of the files that held them. It then fails if the base is damaged,
-    /// because no peer has that.
+    /// because the peers may lack that.
     pub fn repair_archive(&self) -> Result<Vec<String>> {
         self.check_io("list", "", self.disk.list_directory(""))?;
         let _lock = self.lock()?;

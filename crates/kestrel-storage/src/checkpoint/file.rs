@@ -72,6 +72,9 @@ impl Store {
         sequence: Sequence,
     ) -> Result<(File, Manifest)> {
         let file = self.open_file(path, OpenMode::Read)?;
+        if file.get_length()? == 0 {
+            return Err(file.report_damage("it holds no state"));
+        }
         let footer = file.read_range(file.get_length()?.saturating_sub(8), 8)?;
         let snapshot_bytes = u64::from_le_bytes(
             footer

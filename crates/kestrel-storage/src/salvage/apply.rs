@@ -19,7 +19,7 @@ use super::plan::RecoveryPlan;
 use super::report::RecoveryAction;
 use super::{ABANDONED_SUFFIX, parse_leading_number};
 use crate::archive::base::BaseWriter;
-use crate::archive::file::SequenceRange;
+use crate::archive::file::{SequenceRange, trim_run};
 use crate::archive::index::ArchiveIndex;
 use crate::archive::writer::{Archive, Source};
 use crate::checkpoint::file::{Checkpoint, format_checkpoint_path};
@@ -49,7 +49,13 @@ impl RecoveryPlan {
             recovery.set_fence(ABANDONMENT_REASON)?;
         }
 
-        store.move_aside_files_after(self.report.final_sequence)?;
+        let mut kept_sequence = self.report.final_sequence;
+        if let Some(sequence) = self.report.fork_sequence {
+            store.write_fork(sequence)?;
+            kept_sequence = kept_sequence.min(sequence);
+        }
+
+        store.move_aside_files_after(kept_sequence)?;
         self.import_runs()?;
         self.import_checkpoint()?;
         self.import_archive_base()?;
@@ -68,6 +74,7 @@ impl RecoveryPlan {
 
         if abandons_history {
             store.mark_moved_files_abandoned()?;
+            store.remove_fork()?;
         }
         let is_fenced = match self.report.action {
             RecoveryAction::LiftFence => false,
@@ -106,6 +113,7 @@ impl RecoveryPlan {
             .max();
         let checkpoint_sequence = self.store.list_checkpoints(CHECKPOINT_DIRECTORY)?.pop();
         Ok(self.report.has_lost_final_batches()
+            || self.report.fork_sequence.is_some()
             || archived_sequence.max(checkpoint_sequence) > Some(self.report.tip.sequence))
     }
 
@@ -150,8 +158,8 @@ impl RecoveryPlan {
 
         let index = ArchiveIndex::load_sealed(store)?;
         let held_ranges = index.merge_ranges([]);
-        let pruned_sequence = index
-            .base
+        let peers_base = self.find_base_of_peers(&held_ranges);
+        let pruned_sequence = (index.base.or(peers_base))
             .unwrap_or_default()
             .min(self.report.checkpoint_sequence);
         let checkpoint = self.base.checkpoint.as_ref();
@@ -173,7 +181,7 @@ impl RecoveryPlan {
                 if is_held || range.last <= pruned_sequence {
                     return Ok(());
                 }
-                archive.append_run(Source::Backfill, &run)
+                archive.append_run(Source::Backfill, &trim_run(run, pruned_sequence.next()))
             },
         )?;
         archive.seal_file(Source::Backfill)?;
@@ -186,6 +194,27 @@ impl RecoveryPlan {
             ));
         }
         Ok(())
+    }
+
+    /// Returns the lowest checkpoint to which a firm has pruned, unless this replica's own record begins earlier. Old log
+    /// segments hold batches before it, but without a state they would only keep that checkpoint from becoming the base.
+    fn find_base_of_peers(&self, held_ranges: &[SequenceRange]) -> Option<Sequence> {
+        let mut bases = Vec::new();
+        for file in &self.files {
+            for entry in &file.entries {
+                match entry.get_key() {
+                    ItemKey::ArchiveBase { sequence } => bases.push(sequence),
+                    ItemKey::History { first_sequence }
+                        if first_sequence <= Sequence(1) && file.replica == self.store.replica =>
+                    {
+                        return None;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let lowest = bases.into_iter().min();
+        lowest.filter(|base| held_ranges.iter().all(|held| held.first > *base))
     }
 
     /// Stores the checkpoint to which this replica's backup was pruned, if the archive lacks its first batch.

@@ -3,21 +3,23 @@
 use std::collections::BTreeMap;
 
 use kestrel_engine::Engine;
-use kestrel_protocol::batch::{HistoryPoint, RecoveryPoint};
+use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::checkpoint::{
     CheckpointProof, CheckpointVote, Manifest, compute_chunk_digest,
 };
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::ids::{Sequence, Timestamp};
+use kestrel_protocol::ids::{RulesVersion, Sequence};
 use kestrel_protocol::state_machine::{Mode, StateMachine};
 use memchr::memmem;
 use serde_bytes::ByteBuf;
 
 use super::copies::{COPY_COUNT_MAX, DamagedCopies, select_most_frequent_bytes};
+use super::fork::has_recovery;
 use super::format::{Holders, ItemKey, SalvageFile, Trust};
 use super::history::execute_history;
 use super::lineage::{LatestBatch, Lineage};
+use super::report::format_replicas;
 use crate::checkpoint::file::Checkpoint;
 use crate::container::Stored;
 use crate::error::Result;
@@ -108,7 +110,7 @@ pub(super) fn select_base<S: StateMachine>(
         {
             let checkpoint = Checkpoint { manifest, snapshot };
             let engine = store.restore_engine(Some(&checkpoint), Mode::Final)?;
-            if is_superseded(store, files, trust, latest, &engine)? {
+            if is_superseded(store, files, trust, latest, &engine, candidate.holders)? {
                 base.abandoned_points.push(point);
                 continue;
             }
@@ -123,13 +125,15 @@ pub(super) fn select_base<S: StateMachine>(
 }
 
 /// Returns whether the history of `candidate` is longer and older than that of `latest`, and conflicts with it by a
-/// digest or by its recoveries. Time alone proves nothing, because it can step back.
+/// digest, by its recoveries or by its rules. Time alone proves nothing, because it can step back. If nothing shows
+/// whether they conflict, it fails unless the trusted replica holds just one of them.
 fn is_superseded<S: StateMachine>(
     store: &Store,
     files: &mut [SalvageFile],
     trust: Trust,
     latest: &LatestBatch,
     candidate: &Engine<S>,
+    holders: Holders,
 ) -> Result<bool> {
     let (cluster, point) = (&*store.cluster, candidate.get_point());
     if point.sequence <= latest.point.sequence || candidate.get_timestamp() >= latest.timestamp {
@@ -143,17 +147,35 @@ fn is_superseded<S: StateMachine>(
     let (_, mut engine) = select_base::<S>(store, files, trust, latest, latest.point.sequence)?;
     let lineage = Lineage::from_base(cluster, files, engine.get_point(), latest);
     execute_history(cluster, files, &lineage, &mut engine)?;
-    let is_shared = |recovery: &RecoveryPoint| {
-        candidate
-            .get_configuration()
-            .recoveries
-            .iter()
-            .any(|other| {
-                other == recovery
-                    || (other.sequence == recovery.sequence && recovery.resumed_at == Timestamp(0))
-            })
-    };
-    Ok(!engine.get_configuration().recoveries.iter().all(is_shared))
+    let (shorter, longer) = (engine.get_configuration(), candidate.get_configuration());
+    let is_shared = |recovery| has_recovery(&longer.recoveries, recovery);
+    if !shorter.recoveries.iter().all(is_shared) || shorter.rules_version > longer.rules_version {
+        return Ok(true);
+    }
+    // A recovery after a batch of these rules has left its batch in the shorter history.
+    if longer.rules_version >= RulesVersion::V4
+        && engine.get_point().sequence >= latest.point.sequence
+    {
+        return Ok(false);
+    }
+
+    match trust.trusted_replica {
+        Some(id) if holders.contains(id) != latest.holders.contains(id) => {
+            Ok(latest.holders.contains(id))
+        }
+        _ => {
+            let detail = format!(
+                "no file links the checkpoint at batch {} of {} to the newer batch {} of {}. If a recovery has \
+                 abandoned that checkpoint, pass --trust with a replica that holds only the batch; if the clocks have \
+                 stepped back between them, with one that holds only the checkpoint",
+                point.sequence,
+                format_replicas(&holders.to_ids()),
+                latest.point.sequence,
+                format_replicas(&latest.holders.to_ids()),
+            );
+            Err(store.report_unusable("", detail))
+        }
+    }
 }
 
 /// Returns the manifest that `vote` names, from a majority of its damaged copies. A checkpoint file without an intact

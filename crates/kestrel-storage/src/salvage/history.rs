@@ -206,18 +206,39 @@ impl<'a> MergedHistory<'a> {
             .map(|batch| batch.get_sequence())
             .max()
             .unwrap_or_default();
-        let size = batches()
+        let is_new = |batch: &&Arc<Batch>| {
+            let held = self.batches.get(&batch.get_point());
+            held.is_none_or(|held| !held.holders.contains(replica))
+        };
+        let size = (batches().filter(is_new))
             .map(|batch| batch.get_size() + BATCH_MEMORY_BYTES)
             .sum::<usize>();
 
-        let held_items = self.held_items.entry(replica).or_default();
-        held_items.retain(|(sequence, _)| *sequence > self.run_end.sequence);
-        let is_within_budget =
-            held_items.iter().map(|(_, size)| size).sum::<usize>() < HELD_BYTES_MAX;
-        if is_within_budget {
+        if !self.is_within_budget(replica) {
+            self.drop_unlinked_batches();
+        }
+        let is_within_budget = self.is_within_budget(replica);
+        if is_within_budget && size > 0 {
+            let held_items = self.held_items.entry(replica).or_default();
             held_items.push((last_sequence, size));
         }
         is_within_budget
+    }
+
+    fn is_within_budget(&mut self, replica: ReplicaId) -> bool {
+        let held_items = self.held_items.entry(replica).or_default();
+        held_items.retain(|(sequence, _)| *sequence > self.run_end.sequence);
+        held_items.iter().map(|(_, size)| size).sum::<usize>() < HELD_BYTES_MAX
+    }
+
+    /// Drops the batches before the oldest known ancestor of the base, such as those of an old backup. No run ends
+    /// among them, so they would otherwise stay charged, and displace the later history.
+    fn drop_unlinked_batches(&mut self) {
+        let first_linked = self.lineage.iter_sequences().next().unwrap_or_default();
+        self.drop_through(Sequence(first_linked.0.saturating_sub(1)));
+        for held_items in self.held_items.values_mut() {
+            held_items.retain(|(sequence, _)| *sequence >= first_linked);
+        }
     }
 
     fn insert_batch(&mut self, batch: Arc<Batch>, replica: ReplicaId) -> &mut HeldBatch {

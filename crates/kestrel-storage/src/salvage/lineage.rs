@@ -11,7 +11,7 @@ use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 
 use super::ancestry::{ProofUse, trace_final_digests};
-use super::format::{HistoryItem, SalvageFile, list_history_entries};
+use super::format::{HistoryItem, Holders, SalvageFile, list_history_entries};
 
 /// One history, at the sequences of the files' proofs and checkpoints, as far back as their batches link it.
 #[derive(Clone, Default)]
@@ -46,6 +46,11 @@ impl Lineage {
             .map(|digest| *digest == point.digest)
     }
 
+    /// Iterates over the sequences at which this history is known, in order.
+    pub fn iter_sequences(&self) -> impl Iterator<Item = Sequence> {
+        self.0.keys().copied()
+    }
+
     /// Returns the ancestors of `base`, continued by the history of `latest`.
     pub fn from_base(
         cluster: &Cluster,
@@ -66,6 +71,8 @@ pub(super) struct LatestBatch {
     pub timestamp: Timestamp,
     pub point: HistoryPoint,
     pub lineage: Lineage,
+    /// The replicas whose files hold its proof.
+    pub holders: Holders,
 }
 
 impl LatestBatch {
@@ -73,6 +80,7 @@ impl LatestBatch {
     pub fn find_in_files(cluster: &Cluster, files: &[SalvageFile], now: Timestamp) -> Self {
         let timestamp_max = now.0.saturating_add(cluster.get_limits().clock_skew_max_us);
         let mut latest = (Timestamp(0), cluster.get_genesis_point());
+        let mut holders = Holders::default();
         for (_, file_index, entry) in list_history_entries(files).into_iter().rev() {
             let item: HistoryItem = files[file_index].decode_item(entry).unwrap_or_default();
             let batches = item.intact_batches.iter().chain(&item.carved_batches);
@@ -87,6 +95,10 @@ impl LatestBatch {
                     && proof.has_only_current_signers(cluster)
                 {
                     latest = (timestamp, point);
+                    holders = Holders::default();
+                }
+                if point == latest.1 {
+                    holders.insert(files[file_index].replica);
                 }
             }
         }
@@ -94,6 +106,7 @@ impl LatestBatch {
         Self {
             timestamp,
             point,
+            holders,
             lineage: Lineage::trace_files(cluster, files, point),
         }
     }

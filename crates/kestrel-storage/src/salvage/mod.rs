@@ -20,6 +20,7 @@ mod chain;
 mod configurations;
 mod copies;
 mod export;
+mod fork;
 mod format;
 mod fragments;
 mod freshness;

@@ -16,6 +16,7 @@ use kestrel_protocol::state_machine::{NoEvents, StateMachine};
 use super::base::{Base, select_base};
 use super::chain::{Chain, TailSelection, is_unused_view_start};
 use super::configurations::extend_chain;
+use super::fork::RecoveredHistory;
 use super::format::{Endorsement, Holders, ItemKey, SALVAGE_SUFFIX, SalvageFile, Trust};
 use super::freshness::check_files;
 use super::history::{MergedHistory, execute_history};
@@ -79,6 +80,12 @@ impl Store {
         let mut history = execute_history(cluster, &mut files, &lineage, &mut engine)?;
         history.drop_abandoned_batches(&base.abandoned_points);
         let final_timestamp = engine.get_timestamp();
+        let recovered = RecoveredHistory {
+            lineage: &lineage,
+            abandoned_points: &base.abandoned_points,
+            recoveries: &engine.get_configuration().recoveries,
+        };
+        let fork_sequence = self.find_fork::<S>(&files[0], &recovered)?;
 
         let mut start = select_start(cluster, &files, &mut history);
         for batch in &start.chain.batches {
@@ -121,6 +128,7 @@ impl Store {
             timestamp: engine.get_timestamp(),
             next_position: engine.get_next_position(),
             losses,
+            fork_sequence,
             action: select_action(
                 cluster,
                 &files[0],

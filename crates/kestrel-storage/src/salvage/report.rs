@@ -3,7 +3,7 @@
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::ids::{Position, ReplicaId, Sequence, Timestamp};
 
-fn format_replicas(ids: &[ReplicaId]) -> String {
+pub(super) fn format_replicas(ids: &[ReplicaId]) -> String {
     let ids: Vec<_> = ids.iter().map(ReplicaId::to_string).collect();
     match &ids[..] {
         [] => "no replica".to_owned(),
@@ -97,6 +97,8 @@ pub struct SalvageReport {
     /// The position that the next request receives.
     pub next_position: Position,
     pub losses: Vec<PossibleLoss>,
+    /// Set if this replica holds an abandoned history. Its files after this batch are moved aside.
+    pub fork_sequence: Option<Sequence>,
     pub action: RecoveryAction,
 }
 
@@ -114,8 +116,9 @@ impl SalvageReport {
             | PossibleLoss::UnvouchedBatches { first, .. } => Some(*first),
             _ => None,
         });
-        first_doubtful
-            .min()
-            .map_or(self.tip.sequence, |first| Sequence(first.0 - 1))
+        let last_certain = first_doubtful.map(|first| Sequence(first.0 - 1));
+        last_certain
+            .chain(self.fork_sequence)
+            .fold(self.tip.sequence, Sequence::min)
     }
 }

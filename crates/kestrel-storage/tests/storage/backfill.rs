@@ -7,11 +7,11 @@ use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::message::peer::{PeerMessage, Progress};
-use kestrel_storage::Disk;
+use kestrel_storage::{Disk, StorageOptions};
 
 use crate::fixture::{
     Node, Promises, check_final_runs, copy_disk, create_filled_disk, create_forked_run,
-    create_options, create_store, get_point, list_paths,
+    create_options, create_store, create_store_with_options, get_point, list_paths,
 };
 use crate::peers::{
     LAST_SEQUENCE, answer_correctly, create_rebuilt_node, create_source, deliver_message,
@@ -19,7 +19,7 @@ use crate::peers::{
 };
 
 /// Returns a replica that has pruned about half of its history, and its base.
-fn create_pruned_source() -> (Node, Sequence) {
+pub fn create_pruned_source() -> (Node, Sequence) {
     let mut source = Node::create(&SimulatedDisk::new(0));
     source
         .append_through(LAST_SEQUENCE / 2, &mut Promises::default())
@@ -49,6 +49,13 @@ fn fetch_from_source(node: &mut Node, source: &mut Node) {
         }
     }
     node.opened.background.flush().unwrap();
+}
+
+/// Returns the batches of a signed log that needs no state.
+pub fn list_exportable_sequences(node: &Node) -> Vec<u64> {
+    let runs = node.store.read_runs_without_base().unwrap();
+    let batches = runs.flat_map(|run| run.unwrap().batches);
+    batches.map(|batch| batch.get_sequence().0).collect()
 }
 
 #[test]
@@ -113,8 +120,12 @@ fn lost_first_file_does_not_hide_the_batches_up_to_the_base_of_the_peers() {
     let disk = create_filled_disk(LAST_SEQUENCE);
     disk.remove_file(&list_paths(&disk, ".runs")[0]).unwrap();
     let mut node = Node::open(create_store(&disk, 2)).unwrap();
+    let first_held = node.store.inspect().unwrap().archived_ranges[0].first;
     fetch_from_source(&mut node, &mut create_pruned_source().0);
-    assert_eq!(node.store.find_base_sequence().unwrap(), None);
+    assert_eq!(
+        list_exportable_sequences(&node),
+        Vec::from_iter(first_held.0..=LAST_SEQUENCE)
+    );
 }
 
 #[test]
@@ -145,25 +156,42 @@ fn backfill_ends_although_every_answer_outlasts_the_first_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a damaged base stays")]
-fn known_issue_damaged_base_is_not_fetched_again() {
+fn damaged_base_is_fetched_from_a_peer_with_the_same_base() {
     let disk = create_filled_disk(LAST_SEQUENCE);
     create_store(&disk, 2).prune(Sequence(u64::MAX)).unwrap();
-    let mut source = Node::open(create_store(&copy_disk(&disk, 1), 3)).unwrap();
-    disk.flip_bit(&list_paths(&disk, ".checkpoint")[0], 100)
+    assert!(is_damaged_base_fetched(&disk, &copy_disk(&disk, 1)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a damaged base stays")]
+fn known_issue_damaged_base_that_no_peer_shares_stays_until_the_next_prune() {
+    let disk = create_filled_disk(LAST_SEQUENCE);
+    let peer_disk = copy_disk(&disk, 1);
+    create_store(&disk, 2).prune(Sequence(u64::MAX)).unwrap();
+    assert!(
+        is_damaged_base_fetched(&disk, &peer_disk),
+        "known issue: a damaged base stays"
+    );
+}
+
+fn is_damaged_base_fetched(disk: &SimulatedDisk, peer_disk: &SimulatedDisk) -> bool {
+    let mut source = Node::open(create_store(peer_disk, 3)).unwrap();
+    disk.flip_bit(&list_paths(disk, ".checkpoint")[0], 8 * 500)
         .unwrap();
 
-    let mut node = Node::open(create_store(&disk, 3)).unwrap();
+    let options = StorageOptions {
+        scrub_delay: Duration::ZERO,
+        ..create_options(3)
+    };
+    let mut node = Node::open(create_store_with_options(disk, options)).unwrap();
+    assert!(node.store.check_base().is_err());
     while node.now < Duration::from_secs(20) {
         node.poll().unwrap();
         if let Some((peer, request)) = node.sent.pop() {
             deliver_message(&mut node, peer, request_answer(&mut source, request));
         }
     }
-    assert!(
-        node.store.check_base().is_ok(),
-        "known issue: a damaged base stays"
-    );
+    node.store.check_base().is_ok()
 }
 
 #[test]

@@ -9,14 +9,19 @@ use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::membership::{ConfigurationProof, Membership};
+use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_storage::{Disk, OpenMode, Store};
 
+use crate::backfill::{create_pruned_source, list_exportable_sequences};
 use crate::fixture::{
     Node, check_final_runs, create_batch, create_cluster, create_filled_disk, create_options,
     create_run, get_point, list_paths, sign_quorum,
 };
-use crate::peers::{LAST_SEQUENCE, create_rebuilt_node, create_source, run_backfill};
+use crate::peers::{
+    LAST_SEQUENCE, create_rebuilt_node, create_source, deliver_message, request_answer,
+    run_backfill,
+};
 
 /// Returns a store whose cluster has replaced the keys of the first `evicted_count` signers of every proof.
 fn create_store(disk: &SimulatedDisk, evicted_count: u64) -> Store {
@@ -95,6 +100,54 @@ fn backfill_from_one_peer_needs_proofs_that_a_correct_member_has_signed() {
         });
         let missing_count = node.opened.background.get_status().missing_batch_count;
         assert_eq!(missing_count, if is_filled { 0 } else { gap_length });
+    }
+}
+
+/// Returns a node that has lost its archive, and has asked peers of which only `offering_count` offer their base.
+fn fetch_base_of_evicted_keys(source: &mut Node, offering_count: u16) -> Node {
+    let disk = create_filled_disk(LAST_SEQUENCE);
+    for path in list_paths(&disk, ".runs") {
+        disk.remove_file(&path).unwrap();
+    }
+    let mut node = Node::open(create_store(&disk, 2)).unwrap();
+    while node.opened.background.get_status().is_fetching_archive {
+        assert!(node.now.as_secs() < 10, "the backfill does not end");
+        node.poll().unwrap();
+        if let Some((peer, request)) = node.sent.pop() {
+            let answer = match request_answer(source, request) {
+                PeerMessage::BaseOffer { first_sequence, .. } if peer.0 > offering_count => {
+                    let runs = Vec::new();
+                    PeerMessage::Backfill {
+                        first_sequence,
+                        runs,
+                    }
+                }
+                answer => answer,
+            };
+            deliver_message(&mut node, peer, answer);
+        }
+    }
+    node.opened.background.flush().unwrap();
+    node
+}
+
+#[test]
+fn batches_after_a_base_of_evicted_keys_stay_exportable_on_new_disks() {
+    let (mut source, base) = create_pruned_source();
+    let node = fetch_base_of_evicted_keys(&mut source, 2);
+    assert_eq!(
+        check_final_runs(&node.store).unwrap(),
+        (base.0, LAST_SEQUENCE)
+    );
+
+    // One peer may be a liar with the evicted keys, so its state is not fetched. Each new disk serves the next.
+    for _ in 0..2 {
+        source = fetch_base_of_evicted_keys(&mut source, 1);
+        assert!(source.store.check_base().is_err());
+        assert_eq!(
+            list_exportable_sequences(&source),
+            Vec::from_iter(base.0 + 1..=LAST_SEQUENCE)
+        );
     }
 }
 

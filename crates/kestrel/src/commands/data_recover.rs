@@ -237,6 +237,11 @@ fn format_report(report: &SalvageReport, fault_limit: usize) -> String {
     for problem in &report.file_problems {
         lines.push(("file problem", escape_control_characters(problem)));
     }
+    if let Some(sequence) = report.fork_sequence {
+        let text =
+            format!("hold an abandoned history; those after batch {sequence} are moved aside");
+        lines.push(("own files", text));
+    }
     lines.extend(report.losses.iter().map(|loss| ("loss", loss.to_string())));
     if report.losses.is_empty() {
         lines.push(("loss", "none that a file shows".to_owned()));

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_lab::simulator::disk::SimulatedDisk;
+use kestrel_lab::simulator::disk::{DiskFailure, SimulatedDisk};
 use kestrel_lab::simulator::signature::SimulatedKey;
 use kestrel_node::effect::LedgerTask;
-use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
 use kestrel_protocol::ids::{ReplicaId, RulesVersion, Sequence, Timestamp};
 use kestrel_protocol::membership::{
     CONFIGURATION_NUMBER_MAX, ConfigurationProof, MEMBER_ADDRESSES_BYTES_MAX, Membership,
@@ -14,12 +14,16 @@ use kestrel_protocol::membership::{
 use kestrel_protocol::message::consensus::Vote;
 use kestrel_protocol::record::Record;
 use kestrel_protocol::status::ReplicaState;
-use kestrel_storage::{Disk, PossibleLoss, RecoveryOptions, RecoveryPlan, SalvageReport, Store};
+use kestrel_storage::{
+    Disk, PossibleLoss, RecoveryOptions, RecoveryPlan, SalvageReport, SequenceRange,
+    StorageOptions, Store,
+};
 
 use super::venue::Venue;
 use crate::fixture::{
-    CLUSTER, Node, Promises, Recorder, check_final_runs, create_cluster, create_filled_disk,
-    create_forked_run, create_options, create_run, create_store, get_point, sign_quorum,
+    BATCH_COUNT, CLUSTER, Node, Promises, Recorder, check_final_runs, copy_disk, create_cluster,
+    create_filled_disk, create_forked_run, create_options, create_run, create_store, get_point,
+    sign_quorum,
 };
 
 const REHEARSAL_TIME: Timestamp = Timestamp(100_000_000);
@@ -89,8 +93,13 @@ fn recover_from_backups(backups: &[Arc<dyn Disk>]) -> Store {
 
 /// Returns a disk whose history leaves the fixed one after batch 6 and has 60 batches, and the end of that history.
 fn create_forked_disk(has_recovery_batch: bool) -> (SimulatedDisk, HistoryPoint) {
+    create_forked_peer_disk(0, has_recovery_batch)
+}
+
+fn create_forked_peer_disk(id: u16, has_recovery_batch: bool) -> (SimulatedDisk, HistoryPoint) {
     let disk = SimulatedDisk::new(0);
-    let mut node = Node::create(&disk);
+    create_peer_store(id, &disk).initialize().unwrap();
+    let mut node = Node::open(create_peer_store(id, &disk)).unwrap();
     node.append_through(6, &mut Promises::default()).unwrap();
     let mut point = get_point(6);
     let mut recovery_batch = has_recovery_batch.then(|| {
@@ -209,17 +218,23 @@ fn checkpoint_is_used_although_an_unlinked_earlier_batch_has_a_later_timestamp()
     // No file links the two histories, so they look like one whose clocks have stepped back in between.
     let [directory, stopped_disk] = [0, 1].map(SimulatedDisk::new);
     let mut stopped = Node::create(&stopped_disk);
-    stopped.run_task(LedgerTask::Finalize(Arc::new(create_forked_run(
-        get_point(0),
-        3,
-        1,
-    ))));
+    let mut run = create_run(1, 1);
+    let batch = Batch::from(BatchContent {
+        timestamp: REHEARSAL_TIME,
+        ..BatchContent::clone(&run.batches[0])
+    });
+    run.proof.body.0.point = batch.get_point();
+    stopped.run_task(LedgerTask::Finalize(Arc::new(FinalRun {
+        batches: vec![Arc::new(batch)],
+        proof: sign_quorum(run.proof.body),
+    })));
     stopped.shut_down();
     write_salvage_file(&directory, 0, &stopped_disk, &[], NOW);
 
-    let store = create_store(&create_filled_disk(600), 2);
-    let report = plan_recovery(&store, &directory, None).report;
-    assert_eq!((report.tip, report.losses), (get_point(600), Vec::new()));
+    // Its state has the current rules, under which every fork leaves a recovery batch.
+    let (current, expected) = create_forked_disk(true);
+    let report = plan_recovery(&create_store(&current, 2), &directory, None).report;
+    assert_eq!((report.tip, report.losses), (expected, Vec::new()));
 }
 
 #[test]
@@ -262,16 +277,27 @@ fn recovery_batch_follows_a_full_window_of_voted_batches() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an abandoned history is recovered")]
-fn known_issue_longer_abandoned_history_wins_if_no_file_shows_the_fork() {
+fn histories_of_earlier_releases_that_no_file_links_are_refused_until_one_is_trusted() {
     let directory = SimulatedDisk::new(0);
-    let (current, expected) = create_forked_disk(false);
-    write_salvage_file(&directory, 0, &create_filled_disk(600), &[], NOW);
-    let report = plan_recovery(&create_store(&current, 2), &directory, None).report;
-    assert_eq!(
-        report.tip, expected,
-        "known issue: an abandoned history is recovered"
-    );
+    let (shorter_disk, shorter_end) = create_forked_peer_disk(1, false);
+    let longer_store = create_store(&create_filled_disk(600), 2);
+    write_salvage_file(&directory, 1, &shorter_disk, &[], NOW);
+    let plan_with_trust = |trusted_replica: Option<u16>| {
+        longer_store.plan_recovery::<Recorder>(RecoveryOptions {
+            trusted_replica: trusted_replica.map(ReplicaId),
+            ..create_recovery_options(&directory)
+        })
+    };
+
+    for trusted_replica in [None, Some(2)] {
+        let error = plan_with_trust(trusted_replica).err().unwrap();
+        assert!(error.to_string().contains("pass --trust"), "{error}");
+    }
+    let report = plan_with_trust(Some(0)).unwrap().report;
+    assert_eq!((report.tip, report.fork_sequence), (get_point(600), None));
+    let report = plan_with_trust(Some(1)).unwrap().report;
+    assert_eq!(report.tip, shorter_end);
+    assert!(report.fork_sequence.is_some_and(|sequence| sequence.0 <= 6));
 }
 
 /// Returns the report of a recovery from one archive file of 12 batches, to which `damage_file` has been applied.
@@ -333,25 +359,90 @@ fn longer_history_that_lacks_a_recovery_is_abandoned() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: the archive keeps abandoned batches")]
-fn known_issue_disk_that_missed_a_recovery_keeps_abandoned_batches_after_the_next() {
-    let directory = SimulatedDisk::new(0);
-    let (current, expected) = create_forked_disk(true);
-    write_salvage_file(&directory, 0, &current, &[Arc::new(current.clone())], NOW);
-    // A much shorter abandoned history leaves a gap in the archive, which `read_final_runs` refuses.
-    let store = create_store(&create_filled_disk(57), 2);
-    let plan = plan_recovery(&store, &directory, None);
+/// Recovers `disk` from `directory`, and checks that nothing remains of the fixed history after its sixth batch.
+fn check_fork_is_removed(disk: &SimulatedDisk, directory: &SimulatedDisk, expected: HistoryPoint) {
+    let store = create_store(disk, 2);
+    let plan = plan_recovery(&store, directory, None);
     assert_eq!(plan.report.tip, expected);
     plan.apply().unwrap();
 
-    let runs = store.read_final_runs().unwrap();
-    let first_forked_batch = runs.flat_map(|run| run.unwrap().batches).nth(6).unwrap();
-    assert_ne!(
-        first_forked_batch.get_point(),
-        get_point(7),
-        "known issue: the archive keeps abandoned batches"
+    let node = Node::open(create_store(disk, 3)).unwrap();
+    assert!(!node.is_fenced());
+    assert_eq!(
+        store.find_final_point(expected.sequence).unwrap(),
+        Some(expected)
     );
+    for sequence in 7..=BATCH_COUNT {
+        let point = store.find_final_point(Sequence(sequence)).unwrap();
+        assert_ne!(point, Some(get_point(sequence)));
+    }
+    assert_eq!(store.check_archive(|_, _| ()).unwrap().problems, [""; 0]);
+}
+
+#[test]
+fn disk_that_missed_a_recovery_drops_its_abandoned_batches_in_the_next() {
+    let directory = SimulatedDisk::new(0);
+    let (current, expected) = create_forked_peer_disk(1, true);
+    write_salvage_file(&directory, 1, &current, &[], NOW);
+    for abandoned_count in [9, 21, 57, 63, 600] {
+        let disk = create_filled_disk(abandoned_count);
+        let report = plan_recovery(&create_store(&disk, 2), &directory, None).report;
+        assert!(report.get_certain_sequence() <= Sequence(6));
+        check_fork_is_removed(&disk, &directory, expected);
+    }
+
+    let report = plan_recovery(&create_store(&create_filled_disk(6), 2), &directory, None).report;
+    assert_eq!((report.tip, report.fork_sequence), (expected, None));
+}
+
+#[test]
+fn crash_at_every_operation_of_a_recovery_of_a_forked_disk_can_be_repeated() {
+    let directory = SimulatedDisk::new(0);
+    let (current, expected) = create_forked_peer_disk(1, true);
+    write_salvage_file(&directory, 1, &current, &[], NOW);
+    let original = create_filled_disk(57);
+    for success_count in 0.. {
+        let disk = copy_disk(&original, success_count);
+        let plan = plan_recovery(&create_store(&disk, 4), &directory, None);
+        disk.schedule_failure(DiskFailure::Halt, success_count);
+        let is_finished = plan.apply().is_ok();
+        disk.cancel_failure();
+        disk.lose_power();
+        check_fork_is_removed(&disk, &directory, expected);
+        if is_finished {
+            return;
+        }
+    }
+}
+
+#[test]
+fn empty_disk_imports_no_batch_that_precedes_the_base_of_the_peers() {
+    let [directory, peer_disk, disk] = [0, 1, 2].map(SimulatedDisk::new);
+    create_peer_store(1, &peer_disk).initialize().unwrap();
+    let options = StorageOptions {
+        segment_bytes_min: 1 << 20,
+        segment_bytes_max: 1 << 20,
+        ..create_options(1)
+    };
+    let store = Store::new(
+        Arc::new(peer_disk.clone()),
+        CLUSTER.clone(),
+        ReplicaId(1),
+        options,
+    );
+    let mut peer = Node::open(store.clone()).unwrap();
+    peer.append_through(90, &mut Promises::default()).unwrap();
+    peer.shut_down();
+    let base = store.prune(Sequence(90)).unwrap().unwrap().base_sequence;
+    write_salvage_file(&directory, 1, &peer_disk, &[], NOW);
+
+    let store = create_store(&disk, 2);
+    plan_recovery(&store, &directory, None).apply().unwrap();
+    let expected = SequenceRange {
+        first: base.next(),
+        last: Sequence(90),
+    };
+    assert_eq!(store.inspect().unwrap().archived_ranges, [expected]);
 }
 
 #[test]
@@ -453,4 +544,26 @@ fn recovery_from_old_files_answers_nothing_and_loses_nothing() {
     venue.cut_power();
     venue.recover_all_nodes();
     venue.check_restart();
+}
+
+#[test]
+fn old_batches_of_a_large_backup_do_not_displace_the_later_history() {
+    // Together they exceed what a recovery holds of one firm's batches.
+    let backup = SimulatedDisk::new(0);
+    let mut log = Node::create(&backup).opened.log;
+    for batch in create_forked_run(get_point(0), 300, 460 << 10).batches {
+        log.append(&Record::Batch(batch));
+    }
+    log.sync().unwrap();
+    drop(log);
+
+    let [directory, disk] = [1, 2].map(SimulatedDisk::new);
+    let intact_disk = create_filled_disk(BATCH_COUNT);
+    write_salvage_file(&directory, 0, &intact_disk, &[Arc::new(backup)], NOW);
+    let report = plan_recovery(&create_store(&disk, 2), &directory, None).report;
+    assert!(report.checkpoint_sequence.0 < BATCH_COUNT);
+    assert_eq!(
+        (report.tip, report.losses),
+        (get_point(BATCH_COUNT), Vec::new())
+    );
 }
