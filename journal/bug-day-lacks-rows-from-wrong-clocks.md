@@ -9,5 +9,11 @@
 
 The first fix kept only the highest date that had been open. It missed `--from`, and refused every day up to that date, which can be years away.
 
-Logs that end while the clocks are ahead are still accepted as the whole of the interrupted day. Their content is that of an outage, so only the later logs can show the difference.
-`known_issue_logs_that_end_while_clocks_are_ahead_pass_for_the_whole_day` gets a position of 1,000 instead of 2,000.
+## Open: logs that end while the clocks are ahead
+
+`known_issue_logs_that_end_while_clocks_are_ahead_pass_for_the_whole_day` gets a position of 1,000 instead of 2,000. Its first log has a trade at
+23:15 and the next batch at 09:00. A cluster that was down in between writes the same bytes, and its day is complete. The verifier runs later, so its clock
+does not tell them apart, and neither does the exporter's, which is one of the wrong ones in five of seven firms.
+
+Refusing both would refuse, for ever, every day that ended during an outage. Refusing only until the logs have continued for as long as the skipped
+rest of the day was considered, and not built. It fails the first half of the same test, whose complete series also ends with one batch after a jump over the close.

@@ -31,6 +31,8 @@ pub(crate) struct Boundary {
     /// The earliest day that has expiries in later batches.
     first_expiry_date: Option<Date>,
     closes_at: Timestamp,
+    /// A trading day that is known not to have opened, if `periods` cannot tell.
+    pub unopened_date: Option<Date>,
 }
 
 impl Boundary {
@@ -48,6 +50,7 @@ impl Boundary {
             }),
             first_expiry_date: book.find_first_expiry_date(),
             closes_at: (book.get_market_status()).map_or(midnight, |status| status.closes_at),
+            unopened_date: None,
         }
     }
 
@@ -110,7 +113,12 @@ impl Coverage<'_> {
         let find_period = |date| periods.iter().find(|period| period.contains_date(date));
         // Before the open, orders can be canceled or rejected, but nothing trades.
         let lacks_trades = |date| {
-            date < start.trading_date || find_period(date).is_some_and(|period| period.was_open)
+            // Only the period from `Date(0)` assumes that it was open.
+            let was_open = |period: &&PastPeriod| {
+                period.was_open
+                    && !(period.first_date == Date(0) && start.unopened_date == Some(date))
+            };
+            date < start.trading_date || find_period(date).is_some_and(was_open)
         };
         // An order can expire on a day that has had no batch.
         let lacks_rows = |date| {

@@ -57,6 +57,6 @@ pub use notice::{ClockStep, Notice, Progress, format_time};
 pub use rows::RowCounts;
 pub use verify::{
     EnvelopeFault, ExtractOptions, HistoryStart, InvalidEnvelope, LogInputs, LogReport,
-    OperationEvidence, ReceiptOutcome, ReceiptReport, extract_rows, read_receipt, verify_evidence,
-    verify_logs, verify_receipt,
+    OperationEvidence, ReceiptOutcome, ReceiptReport, extract_rows, is_proof_confirmed,
+    read_receipt, verify_evidence, verify_logs, verify_receipt,
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_book::Book;
+use kestrel_book::{Book, Date, MarketStatus};
 use kestrel_engine::{Engine, Execution, RequestOutcome};
 use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
@@ -34,6 +34,8 @@ pub(crate) struct Replayer {
     stepped_back_us: u64,
     /// `None` until the orders file has a row.
     origin_us: Option<u64>,
+    /// A trading day that has begun within this replay and has not opened. The state of earlier rules does not say so.
+    unopened_date: Option<Date>,
 }
 
 impl Replayer {
@@ -52,6 +54,7 @@ impl Replayer {
             primary: None,
             stepped_back_us: 0,
             origin_us: None,
+            unopened_date: None,
         })
     }
 
@@ -82,8 +85,11 @@ impl Replayer {
         let outcome_start = self.recording.bytes.len();
         self.recording.bytes.extend_from_slice(outcomes);
 
+        let has_requests = self.engine.get_next_position() > first_position;
+        self.update_unopened_date(previous_status, previous_date, has_requests);
         if batch.get_sequence() == self.rows_after {
             self.row_boundary = Boundary::from_engine(&self.engine);
+            self.row_boundary.unopened_date = self.unopened_date;
         }
 
         let rules_version = self.engine.get_configuration().rules_version;
@@ -111,6 +117,28 @@ impl Replayer {
             batch,
         });
         execution
+    }
+
+    /// Call it after each batch, with the status and the date before that batch.
+    fn update_unopened_date(
+        &mut self,
+        previous_status: Option<MarketStatus>,
+        previous_date: Date,
+        has_requests: bool,
+    ) {
+        let status = self.engine.get_state_machine().get_market_status();
+        // Earlier rules give a whole batch the later date, also its trades before a change of the hours.
+        let may_have_traded = has_requests
+            && previous_status.is_none_or(|previous| {
+                previous.is_open && self.engine.get_timestamp() < previous.closes_at
+            });
+        let is_first_time = self.stepped_back_us == 0
+            && self.engine.get_configuration().rules_version < RulesVersion::V4;
+        let closed_date = (status.filter(|status| !status.is_open && !may_have_traded))
+            .map(|status| status.trading_date);
+        self.unopened_date = closed_date.filter(|date| {
+            self.unopened_date == Some(*date) || (*date > previous_date && is_first_time)
+        });
     }
 
     fn record_clock_step(&mut self, batch: &Batch) {

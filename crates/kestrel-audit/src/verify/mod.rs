@@ -14,6 +14,7 @@ mod csv_files;
 mod envelopes;
 mod evidence;
 mod extract;
+mod local_history;
 mod log_files;
 mod log_order;
 mod receipt;
@@ -29,6 +30,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
+use kestrel_config::ClusterDirectory;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{Position, RulesVersion, Sequence, Timestamp};
@@ -38,6 +40,7 @@ use self::csv_files::CsvFiles;
 pub use self::envelopes::{EnvelopeFault, InvalidEnvelope};
 pub use self::evidence::verify_evidence;
 pub use self::extract::{ExtractOptions, extract_rows};
+pub use self::local_history::is_proof_confirmed;
 use self::log_files::LogFiles;
 use self::log_order::{list_overlapping_exports, sort_logs};
 pub use self::receipt::{
@@ -76,6 +79,8 @@ pub struct LogInputs {
     /// A file that records what has been verified. If it exists, the logs must continue it, and only their later
     /// batches are replayed. It is created or replaced after a success.
     pub state: Option<PathBuf>,
+    /// A cluster directory whose replicas can confirm the end of the logs, if one of its signers has been evicted.
+    pub directory: Option<ClusterDirectory>,
     /// The current time, by default the system's. If the selected period has ended by then, the logs must reach its end.
     pub now: Option<Timestamp>,
     /// Threads that check signatures and format rows. The default is one per CPU.
@@ -139,6 +144,8 @@ pub struct LogReport {
     pub unchecked_label_row_count: u64,
     /// The logs whose own CSV files begin before the end of an earlier log's. `counts` has each row once.
     pub overlapping_export_count: u64,
+    /// What the CSV files may lack of their period. From release 0.4.0 on, such files are refused instead.
+    pub coverage_problem: Option<String>,
 }
 
 /// The output of the parallel stage.
@@ -222,6 +229,7 @@ impl<S: RowSink> RowChecker<S> {
             invalid_envelope_count: self.invalid_envelope_count,
             unchecked_label_row_count: 0,
             overlapping_export_count: 0,
+            coverage_problem: None,
             earlier_invalid_envelope_count: earlier
                 .map_or(0, |header| header.invalid_envelope_count),
         })
@@ -353,26 +361,27 @@ fn replay_logs<S: RowSink>(
             .try_for_each(|checked| rows.handle_checked(checked?, &mut observer))
     })?;
     if purpose != ReplayPurpose::CompareOverlap {
-        results.check_end_proof()?;
+        results.check_end_proof(inputs.directory.as_ref())?;
     }
     results.check_start_proof()?;
-    let needs_coverage = match purpose {
-        ReplayPurpose::Extract => true,
-        // Earlier releases wrote files of a part of a day, which must still verify.
-        ReplayPurpose::Verify => {
-            results.replayer.engine.get_configuration().rules_version >= RulesVersion::V4
-        }
-        ReplayPurpose::CompareOverlap => false,
+    let coverage = Coverage {
+        filter: &inputs.filter,
+        is_incremental: S::CAN_HOLD_SERIES && inputs.has_incremental_rows(results.is_continued),
+        now: inputs.now,
     };
-    if needs_coverage {
-        let coverage = Coverage {
-            filter: &inputs.filter,
-            is_incremental: S::CAN_HOLD_SERIES && inputs.has_incremental_rows(results.is_continued),
-            now: inputs.now,
-        };
-        coverage.check_rows(&results.replayer, &rows.rows)?;
-    }
-    let report = rows.finish_report(earlier, &results)?;
+    let rules_version = results.replayer.engine.get_configuration().rules_version;
+    let coverage_problem = match (purpose, coverage.check_rows(&results.replayer, &rows.rows)) {
+        (_, Ok(())) | (ReplayPurpose::CompareOverlap, _) => None,
+        // Earlier releases wrote files of a part of a day, which must still verify.
+        (ReplayPurpose::Verify, Err(error)) if rules_version < RulesVersion::V4 => {
+            Some(error.to_string())
+        }
+        (_, Err(error)) => return Err(error),
+    };
+    let report = LogReport {
+        coverage_problem,
+        ..rows.finish_report(earlier, &results)?
+    };
     for receipt in receipts {
         results.receipts.compare_receipt(receipt, results.start)?;
     }

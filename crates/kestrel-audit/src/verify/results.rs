@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use kestrel_config::ClusterDirectory;
 use kestrel_engine::RequestOutcome;
 use kestrel_protocol::admin::ClientProfile;
 use kestrel_protocol::batch::Batch;
@@ -13,6 +14,7 @@ use kestrel_protocol::ids::{ClientId, Position, Sequence};
 use kestrel_protocol::message::consensus::CommitProof;
 
 use super::envelopes::{EnvelopeFault, Registration, Registry, find_invalid_envelopes};
+use super::local_history::is_proof_confirmed;
 use super::log_files::LOG_KIND;
 use super::receipt_search::ReceiptSearch;
 use super::series::{ChainBreak, ProvenBatches, SeriesItem};
@@ -215,10 +217,16 @@ impl ResultChecker {
     }
 
     /// Fails if evicted keys can have forged the last batches. Call it after all logs have added their configurations.
-    pub fn check_end_proof(&self) -> Result<()> {
-        if self.end_proof.as_ref().is_some_and(|proof| {
-            !(self.is_proof_credible(proof) && proof.has_only_current_signers(&self.cluster))
-        }) {
+    pub fn check_end_proof(&self, directory: Option<&ClusterDirectory>) -> Result<()> {
+        let is_final = |proof: &CommitProof| {
+            proof.has_only_current_signers(&self.cluster)
+                || directory.is_some_and(|root| is_proof_confirmed(&self.cluster, root, proof))
+        };
+        if self
+            .end_proof
+            .as_ref()
+            .is_some_and(|proof| !(self.is_proof_credible(proof) && is_final(proof)))
+        {
             let reason = format!(
                 "its last batch {} is signed by a configuration that has ended, whose evicted keys can sign any \
                  history; add the later logs",

@@ -276,3 +276,18 @@ fn known_issue_logs_that_end_while_clocks_are_ahead_pass_for_the_whole_day() {
         "known issue: a part of the day is accepted as the whole day"
     );
 }
+
+#[test]
+fn verify_names_the_missing_part_of_a_day_of_an_earlier_release() {
+    let mut venue = Venue::create(BatchKind::Requests(RulesVersion::V3));
+    venue.append_trade();
+    venue.export_history("day", false);
+    let mut inputs = venue.create_inputs("day");
+    inputs.filter = select_date(FIRST_DATE);
+    inputs.now = Some(venue.timestamp);
+    assert_eq!(venue.verify_inputs(&inputs).unwrap().coverage_problem, None);
+
+    inputs.now = parse_timestamp(FIRST_CLOSE).ok();
+    let problem = venue.verify_inputs(&inputs).unwrap().coverage_problem;
+    assert!(problem.is_some_and(|text| text.contains("the logs after batch 2 ")));
+}

@@ -265,6 +265,39 @@ fn expiries_of_one_run_pass_through_the_stages_in_parts() {
     );
 }
 
+/// Returns a venue under rules version 3 that has traded, has closed at 23:15 for a day that opens at `open`, and has
+/// traded again at `time` after the export `first`.
+fn trade_after_earlier_close(open: &str, close: &str, time: &str) -> Venue {
+    let mut venue = Venue::create(BatchKind::Requests(RulesVersion::V3));
+    venue.append_trade();
+    let schedule = Schedule {
+        open: open.parse().unwrap(),
+        close: close.parse().unwrap(),
+        ..Schedule::default()
+    };
+    venue.append_batch(sign_change(&venue, MarketOperation::SetSchedule(schedule)));
+    venue.export_history("first", true);
+    venue.timestamp = parse_timestamp(time).unwrap();
+    venue.append_trade();
+    venue
+}
+
+fn export_second_positions(venue: &Venue) -> Result<u64, AuditError> {
+    let mut options = venue.create_options("second", true);
+    options.targets.csv.positions = Some(venue.get_path("positions"));
+    let report = venue.get_record().export_history(&options, |_| {})?;
+    Ok(report.counts.position_count)
+}
+
+#[test]
+fn positions_of_an_earlier_release_are_written_if_the_replay_shows_the_previous_close() {
+    let venue = trade_after_earlier_close("09:30", "16:00", "2027-01-08T10:00:00Z");
+    assert_eq!(export_second_positions(&venue).unwrap(), 2);
+
+    let venue = trade_after_earlier_close("23:30", "23:50", "2027-01-07T23:40:00Z");
+    assert_error(export_second_positions(&venue), "would lack rows");
+}
+
 #[test]
 #[should_panic(expected = "known issue: a complete day is refused")]
 fn known_issue_day_of_an_earlier_release_needs_the_logs_from_the_previous_close() {
@@ -275,15 +308,12 @@ fn known_issue_day_of_an_earlier_release_needs_the_logs_from_the_previous_close(
         ..Schedule::default()
     };
     venue.append_batch(sign_change(&venue, MarketOperation::SetSchedule(schedule)));
-    venue.export_history("first", true);
+    venue.trade_past_checkpoints(1);
+    venue.export_and_prune("first");
     venue.timestamp = parse_timestamp("2027-01-08T10:00:00Z").unwrap();
     venue.append_trade();
-
-    let mut options = venue.create_options("second", true);
-    options.targets.csv.positions = Some(venue.get_path("positions"));
-    let result = venue.get_record().export_history(&options, |_| {});
     assert!(
-        !matches!(result, Err(AuditError::Refused(_))),
+        !matches!(export_second_positions(&venue), Err(AuditError::Refused(_))),
         "known issue: a complete day is refused"
     );
 }

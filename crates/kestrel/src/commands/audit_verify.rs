@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::bail;
 use kestrel_audit::{
     LogInputs, LogReport, Notice, OperationEvidence, ReceiptOutcome, ReceiptReport, format_time,
-    read_receipt, verify_evidence, verify_logs,
+    is_proof_confirmed, read_receipt, verify_evidence, verify_logs,
 };
 use kestrel_book::{ExtendedOperation, Request};
 use kestrel_config::{ClusterConfig, ClusterDirectory};
@@ -30,13 +30,21 @@ pub struct ClusterArguments {
 }
 
 impl ClusterArguments {
-    pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {
-        let path = match (&self.cluster, &self.directory) {
+    fn get_cluster_path(&self) -> PathBuf {
+        match (&self.cluster, &self.directory) {
             (Some(path), _) => path.clone(),
             (None, Some(root)) => ClusterDirectory::new(root).get_cluster_path(),
             (None, None) => unreachable!("one of the two arguments is required"),
-        };
-        Ok(ClusterConfig::load(&path)?)
+        }
+    }
+
+    pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {
+        Ok(ClusterConfig::load(&self.get_cluster_path())?)
+    }
+
+    /// Returns the directory that holds cluster.toml, and perhaps the firm's replica.
+    fn get_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::new(self.get_cluster_path().with_file_name("."))
     }
 }
 
@@ -97,9 +105,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let has_logs = !arguments.log.is_empty();
     if !has_logs {
         // Any of the files may have shown that a receipt's signers were evicted.
-        receipts
-            .iter()
-            .try_for_each(|receipt| receipt.check_signers(&cluster))?;
+        let directory = arguments.cluster.get_directory();
+        for receipt in &receipts {
+            if let Err(error) = receipt.check_signers(&cluster)
+                && !is_proof_confirmed(&cluster, &directory, &receipt.proof)
+            {
+                bail!(error);
+            }
+        }
     }
     let report = has_logs
         .then(|| check_logs(&config, &arguments, &mut receipts))
@@ -136,6 +149,7 @@ fn check_logs(
         positions: arguments.positions.clone(),
         filter: arguments.filter.to_filter(config)?,
         state: arguments.state.clone(),
+        directory: Some(arguments.cluster.get_directory()),
         now: None,
         thread_count: arguments.resources.thread_count,
     };
@@ -209,6 +223,11 @@ fn describe_logs(report: &LogReport, arguments: &Arguments) -> Vec<String> {
             1 => lines.push(format!("The {name} file matches the log: {rows}.")),
             _ => lines.push(format!("The {name} files match the logs: {rows}.")),
         }
+    }
+    if let Some(problem) = &report.coverage_problem {
+        lines.push(format!(
+            "The CSV files are NOT shown to cover their period: {problem}."
+        ));
     }
     if report.overlapping_export_count > 0 {
         lines.push(format!(

@@ -117,12 +117,7 @@ fn released_exports_receipts_and_state_file_verify_across_a_change_of_members() 
         assert_contains(&report, "sell 5 SAMPLE at 12.0000");
         let both_receipts =
             "audit verify --receipt receipt reconfigured.receipt --evidence evidence";
-        // In that sample the evicted member has signed the earlier receipt, which therefore needs the logs.
-        if sample_name == SUSPENDED_SAMPLE {
-            fixture.expect_failure(both_receipts, "evicted");
-        } else {
-            fixture.run(both_receipts);
-        }
+        fixture.run(both_receipts);
         for logs in ["log", "second.log first.log"] {
             fixture.run(&format!(
             "audit verify --log {logs} --orders orders.csv --trades trades.csv --cancellations cancellations.csv \
@@ -134,6 +129,12 @@ fn released_exports_receipts_and_state_file_verify_across_a_change_of_members() 
             &report,
             &format!("The state file covered the batches before {sequence}"),
         );
+
+        // In that sample the evicted member has signed the earlier receipt, which therefore needs the history.
+        if sample_name == SUSPENDED_SAMPLE {
+            (0..REPLICA_COUNT).for_each(|id| fixture.remove_data(id.into()));
+            fixture.expect_failure(both_receipts, "evicted");
+        }
     }
 }
 
