@@ -154,6 +154,7 @@ impl Disk for RealDisk {
         Ok(Box::new(RealFile {
             buffered,
             direct,
+            sector_bytes: DIRECT_ALIGNMENT,
             aligned_buffer: Vec::new(),
         }))
     }
@@ -217,6 +218,8 @@ impl Disk for RealDisk {
 struct RealFile {
     buffered: File,
     direct: Option<File>,
+    /// A write is direct if its offset and length are multiples of this.
+    sector_bytes: usize,
     aligned_buffer: Vec<u8>,
 }
 
@@ -234,7 +237,7 @@ impl DiskFile for RealFile {
     }
 
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let is_aligned = (offset as usize | data.len()).is_multiple_of(DIRECT_ALIGNMENT);
+        let is_aligned = (offset as usize | data.len()).is_multiple_of(self.sector_bytes);
         let Some(direct) = self.direct.as_ref().filter(|_| is_aligned) else {
             return self.buffered.write_all_at(data, offset);
         };
@@ -244,7 +247,14 @@ impl DiskFile for RealFile {
         let start = self.aligned_buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
         let aligned = &mut self.aligned_buffer[start..start + data.len()];
         aligned.copy_from_slice(data);
-        direct.write_all_at(aligned, offset)
+        match direct.write_all_at(aligned, offset) {
+            // The device's sectors are larger than `sector_bytes`.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                self.direct = None;
+                self.buffered.write_all_at(data, offset)
+            }
+            result => result,
+        }
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -291,6 +301,25 @@ mod tests {
         assert_eq!(reader.get_length().unwrap(), contents.len() as u64);
         assert_eq!(fs::read(directory.path().join("link")).unwrap(), contents);
         assert_eq!(observer.unwrap().metadata().unwrap().len(), RELEASE_BYTES);
+    }
+
+    #[test]
+    fn write_is_buffered_if_the_direct_one_is_invalid() {
+        const SECTOR_BYTES: usize = 64;
+        let buffered = tempfile::NamedTempFile::new().unwrap();
+        let mut options = OpenOptions::new();
+        options.write(true).custom_flags(libc::O_DIRECT);
+        let mut file = RealFile {
+            direct: options.open(buffered.path()).ok(),
+            buffered: buffered.into_file(),
+            sector_bytes: SECTOR_BYTES,
+            aligned_buffer: Vec::new(),
+        };
+        let expected = [b'x'; SECTOR_BYTES];
+        file.write_at(0, &expected).unwrap();
+        let mut actual = [0; SECTOR_BYTES];
+        file.read_at(0, &mut actual).unwrap();
+        assert_eq!(actual, expected);
     }
 
     #[test]
