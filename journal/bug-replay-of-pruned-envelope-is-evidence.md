@@ -1,4 +1,4 @@
-# The replay of a pruned envelope counts as new evidence
+# The replay of a pruned envelope counted as new evidence
 
 **Found by.** The model that fixed [the case without a prune](bug-replay-suspends-reinstated-client.md).
 
@@ -7,6 +7,9 @@ archive refused to approve a suspension. A firm that had pruned the original app
 
 **Cause.** `firm approve suspend` dates an envelope by its first occurrence in the firm's archive, and MACs never expire.
 
-**Fix.** None. The earlier entry names two rejected designs.
+**Fix.** A reinstatement ends all epochs of the client, so its earlier envelopes execute nothing. A firm that has pruned therefore
+replays its archive, and counts an envelope after a reinstatement only if one of its requests executed.
 
-**Test.** `known_issue_replayed_invalid_envelope_is_new_evidence_once_the_original_is_pruned`.
+**Test.** `replayed_invalid_envelope_is_no_new_evidence_once_the_original_is_pruned`, which also checks that a new one counts.
+
+**Cost and limits.** The command holds a copy of the book. At such a firm, a reinstated client's new envelope is no evidence if it executes nothing.

@@ -11,6 +11,6 @@ evidence from after the reinstatement.
 
 **Test.** `replayed_envelope_counts_at_its_first_occurrence`.
 
-**Other attempts and limits.** A firm that has pruned the first occurrence still takes the replay for new. Dating by the view in
+**Other attempts and limits.** A firm that has pruned the first occurrence needed [another rule](bug-replay-of-pruned-envelope-is-evidence.md). Dating by the view in
 the nonce was rejected on paper, because the client chooses it. Having backups verify the signatures of all replays would let any
 client load them.

@@ -11,6 +11,7 @@ for both. Likewise, a batch that at most `f` firms hold looks the same whether t
 that limit and do not remove it.
 
 The consequences were narrowed instead: [undecodable copies](bug-salvage-needs-decodable-copies.md) are merged,
+[archive blocks](bug-compressed-damage-loses-batches.md) are restored from their parity or named as lost,
 [cursors](bug-cursor-skips-fills-after-recovery.md) and [sessions](bug-lost-session-reported-as-closed.md) learn of the loss,
 [evictions](bug-salvage-readmits-evicted-keys.md) survive it, and the lost history enters neither a
 [later recovery](bug-recovery-merges-abandoned-history.md) nor, against a peer that answers, the [archive](bug-backfill-accepts-another-history.md).
@@ -35,4 +36,7 @@ Test: `known_issue_true_backup_is_refused_once_its_signers_are_replaced`.
 
 If at most `f` signers are still members, the evicted keys and `f` liars can sign any history with the same signers. A rule
 that accepts the true file by itself accepts the forged one. Only a hash chain to a current proof tells them apart, and
-a file by itself does not hold one.
+a file by itself does not hold one. The refusal changes no file, and `data salvage --backup` still reads the backup.
+
+A signature by the replica's own key would vouch for new backups while that key is a member. It was not built: a backup needs no key
+today, and neither existing backups nor those of a replaced key would gain.

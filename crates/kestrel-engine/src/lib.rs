@@ -56,7 +56,7 @@ use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::crypto::{Digest, PublicKey};
 use kestrel_protocol::envelope::Envelope;
-use kestrel_protocol::ids::{ClientId, Position, Timestamp};
+use kestrel_protocol::ids::{ClientId, Position, Sequence, Timestamp};
 use kestrel_protocol::message::client::ReplyBody;
 use kestrel_protocol::nonce::ProcessSet;
 use kestrel_protocol::request::{Outcome, Request};
@@ -301,6 +301,12 @@ impl<S: StateMachine> Engine<S> {
             .clients
             .find_index(client)
             .map(|index| self.state.clients[index].registration.key)
+    }
+
+    /// Returns the batch of the last reinstatement of `client`, if there was one.
+    pub fn get_reinstated_sequence(&self, client: ClientId) -> Option<Sequence> {
+        let index = self.state.clients.find_index(client)?;
+        Some(self.state.clients[index].state.reinstated_sequence).filter(|sequence| sequence.0 > 0)
     }
 
     /// Iterates over all clients in order of registration, the firms' own and revoked ones included.

@@ -20,7 +20,7 @@ use mio::{Events, Poll, Token};
 use serde_json::json;
 
 use crate::audit::trade_past_checkpoint;
-use crate::fixture::{Fixture, TIMEOUT, assert_contains, join_output, wait_until};
+use crate::fixture::{Fixture, TIMEOUT, assert_contains, wait_until};
 use crate::upgrade::open_store;
 
 /// Runs `firm approve` as firms 0 to 2, which are a quorum of four, and returns the last output.
@@ -378,8 +378,7 @@ fn replay_envelope(fixture: &Fixture, envelope: &Envelope, is_ordered: impl Fn()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a replay counts as new evidence")]
-async fn known_issue_replayed_invalid_envelope_is_new_evidence_once_the_original_is_pruned() {
+async fn replayed_invalid_envelope_is_no_new_evidence_once_the_original_is_pruned() {
     let fixture = Fixture::create_cluster_with_checkpoints();
     order_invalid_signature(&fixture).await;
     let mut fixture = fixture.start();
@@ -406,13 +405,17 @@ async fn known_issue_replayed_invalid_envelope_is_new_evidence_once_the_original
     });
     drop(servers);
 
-    let fixture = fixture.start();
+    let mut fixture = fixture.start();
     // Firm 1 has not pruned the original.
     fixture.expect_failure("firm approve suspend 1 --firm 1", "was reinstated");
-    let output = fixture.collect_output("firm approve suspend 1 --firm 0");
-    assert!(
-        !output.status.success(),
-        "known issue: a replay counts as new evidence"
-    );
-    assert_contains(&join_output(&output), "was reinstated");
+    fixture.expect_failure("firm approve suspend 1 --firm 0", "was reinstated");
+
+    (0..4).for_each(|id| fixture.stop_replica(id));
+    order_invalid_signature(&fixture).await;
+    let fixture = fixture.start();
+    fixture.run("order buy ACME 5 --price 9 --client 2 --receipt later-receipt");
+    wait_until("a new invalid envelope is evidence", || {
+        let output = fixture.collect_output("firm approve suspend 1 --firm 0");
+        output.status.success()
+    });
 }

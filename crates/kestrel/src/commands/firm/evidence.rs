@@ -1,14 +1,19 @@
 //! Finds a client's invalid signature in the final history of the firm's own replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use kestrel_book::Book;
+use kestrel_engine::{Engine, RequestOutcome};
 use kestrel_protocol::admin::SignatureEvidence;
+use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{Digest, PublicKey};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::firm_keys::ConfigurationTracker;
 use kestrel_protocol::ids::{ClientId, Sequence};
+use kestrel_protocol::state_machine::{Mode, NoEvents};
 use kestrel_storage::Store;
 
 /// Envelopes with invalid signatures. Any primary can order one again, so each counts at its first occurrence.
@@ -40,11 +45,43 @@ impl InvalidEnvelopes {
     }
 }
 
+/// Dates the envelopes of a pruned archive, which may have lost their first occurrence.
+struct PrunedHistory(Engine<Book>);
+
+impl PrunedHistory {
+    /// Executes `batch`, and returns the sequence at which each of its envelopes from `client` counts. A reinstatement
+    /// ends all epochs, so an envelope is certainly later only if one of its requests executes.
+    fn date_envelopes(&mut self, batch: &Batch, client: ClientId) -> Vec<Sequence> {
+        let reinstated_sequence = self.0.get_reinstated_sequence(client);
+        let mut executed = HashSet::new();
+        let observer = |outcome: &RequestOutcome<'_>| {
+            if outcome.client == client && outcome.applied.is_some() {
+                let request = outcome.request;
+                executed.insert((request.session, request.epoch, request.number));
+            }
+        };
+        (self.0).replay_batch(batch, &mut NoEvents, false, Some(observer));
+
+        let date_envelope = |envelope: &Envelope| {
+            let mut requests = envelope.iter_requests();
+            let has_executed = requests.any(|request| {
+                executed.contains(&(request.session, request.epoch, request.number))
+            });
+            (reinstated_sequence.filter(|_| !has_executed)).unwrap_or(batch.get_sequence())
+        };
+        iter_envelopes(batch, client).map(date_envelope).collect()
+    }
+}
+
+fn iter_envelopes(batch: &Batch, client: ClientId) -> impl Iterator<Item = &Envelope> {
+    (batch.envelopes.iter()).filter(move |envelope| envelope.get_client() == client)
+}
+
 /// Returns the latest envelope of `client` that `key` has not signed, in the batch at `sequence` or in any batch.
 /// For a firm's own id, it reads only the configurations in which `key` was that firm's (rule M7).
 pub fn find_evidence(
     store: &Store,
-    cluster: &Cluster,
+    cluster: &Arc<Cluster>,
     client: ClientId,
     key: &PublicKey,
     sequence: Option<Sequence>,
@@ -55,6 +92,13 @@ pub fn find_evidence(
     };
     let reader =
         reader.context("a firm approves a suspension only on the history of its own replica")?;
+    let mut pruned_history = match (&reader.base, store.find_base_sequence()?) {
+        (Some(base), Some(_)) => {
+            let engine = Engine::restore(cluster.clone(), &base.snapshot, Mode::Final)?;
+            Some(PrunedHistory(engine))
+        }
+        _ => None,
+    };
     let are_valid = |envelopes: &[(Sequence, &Envelope)]| {
         let checks = envelopes
             .iter()
@@ -77,14 +121,14 @@ pub fn find_evidence(
         let run = run?;
         let mut envelopes = Vec::new();
         for (batch, configuration_number) in tracker.list_batches(&run) {
+            let dates = match &mut pruned_history {
+                Some(history) => history.date_envelopes(batch, client),
+                None => vec![batch.get_sequence(); batch.envelopes.len()],
+            };
             if sequence.is_none_or(|sequence| sequence == batch.get_sequence())
                 && is_key_in_force(configuration_number)
             {
-                let own_envelopes = batch
-                    .envelopes
-                    .iter()
-                    .filter(|envelope| envelope.get_client() == client);
-                envelopes.extend(own_envelopes.map(|envelope| (batch.get_sequence(), envelope)));
+                envelopes.extend(dates.into_iter().zip(iter_envelopes(batch, client)));
             }
         }
 
