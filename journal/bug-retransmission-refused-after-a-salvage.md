@@ -11,3 +11,5 @@
   `recoveries_skip_whole_strides_of_epochs_and_closing_lowers_none`.
 - **Cost:** A recovery uses twice as many epochs, so the floor reaches its limit after 256. If a salvage loses a suspension and the directory is also
   replaced by a copy from before it, nothing records its refusals, as in release 0.3.0.
+- **Also:** With that answer gone, `chaos` still failed, because the checker's own session rules knew no recovery, and ignored every session that opened after
+  one. They now follow it (`sessions_that_open_after_a_recovery_execute`), and three runs with four salvages each passed.

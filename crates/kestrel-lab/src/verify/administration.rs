@@ -269,11 +269,12 @@ impl Registry {
                 if rules_version >= RulesVersion::V4 {
                     self.close_revoked_sessions(client);
                 }
+                let floor = self.epoch_floor;
                 let client = self.get_client(client);
                 client.is_suspended = false;
                 client.reinstated_sequence = sequence;
                 for session in client.sessions.values_mut() {
-                    session.epoch = session.epoch.next();
+                    session.epoch = session.get_current_epoch(floor).next();
                 }
             }
         }

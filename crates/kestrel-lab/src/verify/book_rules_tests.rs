@@ -355,6 +355,13 @@ fn mass_cancel_and_fok_that_counts_can_answer_take_few_units() {
         side,
         start: None,
     };
+    // A symbol that has never had an order is checked for a misspelling.
+    let order = NewOrder {
+        symbol: "B".parse().unwrap(),
+        ..venue.create_order(Side::Buy, 1, 1)
+    };
+    let commands = [Operation::New(order), create_mass_cancel("B", None)].map(Command::Book);
+    venue.execute_batch(&[(RIVAL, &commands)]);
 
     for (operation, expected_units) in [
         (create_mass_cancel("A", Some(Side::Buy)), 0),

@@ -5,6 +5,7 @@
 
 use foldhash::HashMap;
 use kestrel_book::{Book, ExtendedOperation, MarketOperation, Operation};
+use kestrel_protocol::batch::RecoveryPoint;
 use kestrel_protocol::cluster::{Cluster, Limits};
 
 use kestrel_engine::{
@@ -27,6 +28,16 @@ pub(super) struct Session {
     /// The highest request number that has been consumed.
     last_number: u64,
     acknowledged_number: u64,
+}
+
+impl Session {
+    /// Returns the epoch that the next opening must exceed.
+    pub fn get_current_epoch(&self, floor: Epoch) -> Epoch {
+        if self.epoch >= floor {
+            return self.epoch;
+        }
+        Epoch(floor.0 + self.epoch.0 % RecoveryPoint::EPOCH_STRIDE)
+    }
 }
 
 pub(super) struct Client {
@@ -85,6 +96,8 @@ pub(super) struct Registry {
     pub members: Members,
     /// It is set from rules version 4 on.
     pub keeps_closings: bool,
+    /// It is raised by each recovery (rule R5).
+    pub epoch_floor: Epoch,
     /// What the latest administrative operation has changed for the book.
     pub book_changes: Vec<BookChange>,
 }
@@ -138,6 +151,7 @@ impl Registry {
             approvals: Approvals::new(cluster),
             members: Members::new(cluster),
             keeps_closings: false,
+            epoch_floor: Epoch(0),
             book_changes: Vec::new(),
         }
     }
@@ -189,11 +203,28 @@ impl Registry {
         (client, firm)
     }
 
+    pub fn record_recovery(&mut self) {
+        let mut epoch_max = self.epoch_floor;
+        for client in self.clients.values() {
+            for session in client.sessions.values().chain([&client.closed_session]) {
+                epoch_max = epoch_max.max(session.epoch);
+            }
+        }
+        let stride = u64::from(RecoveryPoint::EPOCH_STRIDE);
+        let floor = (u64::from(epoch_max.0) / stride + 2) * stride;
+        self.epoch_floor = Epoch(floor.min(1 << 31) as u32);
+    }
+
     fn open_session(&mut self, context: &Context, key: SessionKey, epoch: Epoch) {
+        let floor = self.epoch_floor;
         let session_count_max = u64::from(self.limits.sessions_per_client_max);
         let (client, firm) = self.get_client_and_firm(context.client);
         let existing = client.sessions.get(&key).copied();
-        let previous = existing.unwrap_or(client.closed_session);
+        let mut previous = existing.unwrap_or(client.closed_session);
+        previous.epoch = match existing {
+            Some(session) => session.get_current_epoch(floor),
+            None => previous.epoch.max(floor),
+        };
         let session_count = client.sessions.len() as u64 - client.lease_session_count;
         let has_quota =
             session_count < client.quotas.sessions && firm.session_count < firm.quotas.sessions;
@@ -205,6 +236,7 @@ impl Registry {
             }
         };
         let is_overtaken = existing.is_none()
+            && epoch > floor
             && (2..=previous.epoch.0).contains(&epoch.0)
             && client
                 .closings
@@ -235,7 +267,7 @@ impl Registry {
     }
 
     pub fn close_session(&mut self, client: ClientId, key: SessionKey) {
-        let keeps_closing = self.keeps_closings;
+        let (keeps_closing, floor) = (self.keeps_closings, self.epoch_floor);
         let (client, firm) = self.get_client_and_firm(client);
         let session = client.sessions.remove(&key).expect("the session exists");
         if key.space == SessionSpace::Lease {
@@ -257,7 +289,9 @@ impl Registry {
 
         let last_number = session.last_number.max(client.closed_session.last_number);
         client.closed_session = Session {
-            epoch: session.epoch.max(client.closed_session.epoch),
+            epoch: session
+                .get_current_epoch(floor)
+                .max(client.closed_session.epoch),
             last_number,
             acknowledged_number: last_number,
         };

@@ -186,6 +186,9 @@ impl SessionRules {
         }
         self.rules_version = rules_version;
         self.registry.approvals.set_time(batch.timestamp);
+        if matches!(batch.kind, BatchKind::Recovery(version) if version >= RulesVersion::V4) {
+            self.registry.record_recovery();
+        }
         if let BatchKind::ViewStart(view) = batch.kind {
             self.registry
                 .start_view(view, batch.parent.sequence, rules_version);

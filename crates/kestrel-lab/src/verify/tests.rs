@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use kestrel_book::{BookConfiguration, ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
-use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
+use kestrel_protocol::batch::{
+    Batch, BatchContent, BatchKind, FinalRun, HistoryPoint, RecoveryPoint,
+};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Ed25519Verifier, SecretKey, Signer};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
-    ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp, View,
+    ClientId, Epoch, ReplicaId, RequestNumber, RulesVersion, SessionId, Timestamp, View,
 };
 use kestrel_protocol::message::consensus::{LocalCommit, Statement};
 use kestrel_protocol::request::{Action, Request};
@@ -205,6 +207,36 @@ fn assert_violations(expected: &[Violation], alter: impl FnOnce(&mut Scenario)) 
 fn correct_history_passes() {
     let verdict = assert_violations(&[], |_| {});
     assert_eq!((verdict.executed_count, verdict.completed_count), (4, 4));
+}
+
+#[test]
+fn sessions_that_open_after_a_recovery_execute() {
+    let cluster = Arc::new(create_cluster());
+    let parent = cluster.get_genesis_point();
+    let recovery = Batch::from(BatchContent {
+        parent,
+        timestamp: Timestamp(1),
+        kind: BatchKind::Recovery(RulesVersion::CURRENT),
+        envelopes: Vec::new(),
+    });
+    let floor = 2 * RecoveryPoint::EPOCH_STRIDE;
+    let requests = [(0, floor + 2), (1, floor + 1), (2, 1)].map(|(session, epoch)| {
+        [
+            encode_open(session, epoch),
+            encode_order(session, epoch, 1, 1),
+        ]
+    });
+
+    let mut engine = ReferenceEngine::new(&cluster, BookConfiguration::default());
+    let mut sessions = Vec::new();
+    for batch in [
+        create_batch(&cluster, parent, &[encode_open(0, 1)]),
+        recovery,
+        create_batch(&cluster, parent, requests.as_flattened()),
+    ] {
+        engine.execute_batch(&batch, &mut |execution| sessions.push(execution.session.0));
+    }
+    assert_eq!(sessions, [0, 1]);
 }
 
 #[test]

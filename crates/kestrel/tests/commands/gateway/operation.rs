@@ -209,11 +209,13 @@ fn backlog_of_other_sessions_does_not_cancel_the_orders_of_an_idle_trader() {
         }
     }
     for _ in 0..ORDER_COUNT {
-        traders[TRADER_COUNT - 1].expect_message("150=0");
+        for trader in &mut traders {
+            trader.expect_message("150=0");
+        }
     }
     idle_trader
-        .send_message("H 11=a|54=2")
-        .expect_message("150=I|39=0");
+        .send_message("F 11=cancel|41=a|55=KES|54=2")
+        .expect_message("150=4|11=cancel");
 }
 
 /// Blocks the writes of the process while the file `is-frozen` exists in its working directory.
