@@ -9,6 +9,9 @@ use kestrel_node::node::RejectionKind;
 use kestrel_protocol::status::Impairment;
 
 const SEED_COUNT: u64 = 400;
+/// The rarest path takes about 260 seeds, and any change of a message reshuffles them. Further groups of
+/// `SEED_COUNT` seeds therefore run until every path has been reached.
+const SEED_GROUP_COUNT_MAX: u64 = 8;
 const THREAD_COUNT: u64 = 4;
 
 fn run_passing_seed(seed: u64) -> RunReport {
@@ -88,26 +91,30 @@ fn list_expected_counters() -> Vec<Counter> {
     counters
 }
 
-#[test]
-fn fixed_seeds_pass_and_reach_every_rare_path() {
-    let run_share = |first| {
-        Vec::from_iter(
-            (first..SEED_COUNT)
-                .step_by(THREAD_COUNT as usize)
-                .map(run_passing_seed),
-        )
+fn run_seed_group(group: u64) -> impl Iterator<Item = RunReport> {
+    let run_share = move |offset| {
+        let seeds = group * SEED_COUNT + offset..(group + 1) * SEED_COUNT;
+        Vec::from_iter(seeds.step_by(THREAD_COUNT as usize).map(run_passing_seed))
     };
-    let handles =
-        Vec::from_iter((0..THREAD_COUNT).map(|first| std::thread::spawn(move || run_share(first))));
-    let mut coverage = Coverage::default();
-    for report in handles
+    let handles = Vec::from_iter(
+        (0..THREAD_COUNT).map(|offset| std::thread::spawn(move || run_share(offset))),
+    );
+    handles
         .into_iter()
         .flat_map(|handle| handle.join().unwrap())
-    {
-        coverage.add_run(&report.coverage);
-    }
+}
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_rare_path() {
     let mut unreached = list_expected_counters();
-    unreached.retain(|counter| coverage.get_count(*counter) == 0);
+    for group in 0..SEED_GROUP_COUNT_MAX {
+        for report in run_seed_group(group) {
+            unreached.retain(|counter| report.coverage.get_count(*counter) == 0);
+        }
+        if unreached.is_empty() {
+            break;
+        }
+    }
     assert_eq!(unreached, []);
 }
 
