@@ -12,5 +12,7 @@
 
 **Cost.** It needs rules version 4. The batch of such a change visits each of those orders once.
 
-**Open.** Expiry compares only trading dates. If new hours close the venue and keep the date, the order trades after the next opening:
-`known_issue_day_order_survives_a_close_that_keeps_the_trading_date`.
+**A close that keeps the date.** Expiry compared only trading dates, so the order also survived new hours, or a step back of the clocks, that
+closed the venue before a later opening of the same date. While the venue is closed, every `day` order now moves to an expiry that is always
+due. Moving it to the previous date would have put its row into a day that may have been exported. The test is
+`day_order_expires_at_a_close_that_keeps_the_trading_date`.

@@ -1,7 +1,15 @@
-# Trades within one firm move a thin symbol's band (open)
+# One firm could move a symbol's price band
 
-- **Found by:** a model that reviewed the price bands.
-- **Symptom:** A firm's own clients can move the reference price by one band per 30 s, or anywhere four minutes after a refusal, if no other order is in the way. A symbol that trades only in small lots gets no reference price.
-- **Cause:** Every fill of the minimum size counts. Each result is the one that the documented rules give.
-- **Attempt:** Fills between orders of one firm were ignored, in the book and in the reference book. That stopped the walk, and also the reference price of a symbol that only one brokerage's customers trade. In a fall from 99 to 80, by 1 every 15 minutes under a band of 10%, the reference stayed at 100. Three of the 20 trades and six of another firm's 20 quotes were refused. The change was removed.
-- **No fix without a new feature:** The book sees the same orders in both cases. Telling them apart needs beneficial owners, an outside price or an auction. [The other options](price-bands.md) fail in the same way. A quorum can set the price at any time.
+**Found by.** A model that checked release 0.2.0.
+
+**How it showed.** Trades between a firm's own clients moved a thin symbol's reference price by one band in each 30 s. An order that the band
+refused against the firm's own quote opened the band four minutes later, and one such trade then set the price from 100 to 9,000.
+
+**Cause.** The reference price followed every large enough fill, and any refusal widened the band.
+
+**Fix.** Only a fill between two firms sets or moves the reference price, and only a refusal against another firm's order widens the band.
+
+**Test.** `firm_moves_no_band_by_trading_with_itself`. `reference_prices_from_trades_hold_half_of_the_listings_at_most` now trades between two firms.
+
+**Cost.** It needs rules version 4. A symbol with a band in which only one firm trades needs an approved reference price for market orders.
+Two firms that trade with each other still move the price, because that is what a market price is.

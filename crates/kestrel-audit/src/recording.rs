@@ -97,6 +97,9 @@ impl RecordedEvent<'_> {
 
 /// Of the public events, the rows need only the trading dates.
 impl EventSink for Recording {
+    /// `find_target` would take such an update for that of the request at the same position.
+    const NEEDS_ENDED_DEPTH: bool = false;
+
     #[inline(always)]
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
         let length = u16::try_from(event.len()).expect("an event has at most three tags");

@@ -236,6 +236,9 @@ impl Book {
             has_counted_backlog: false,
         };
         let result = execute(self, &mut call);
+        if !self.store.endings.is_empty() {
+            self.hide_ended_orders(&mut call);
+        }
         self.event_buffer = call.event_buffer;
         // A tagged operation has taken its own state. Forgetting `None` saves the call of the destructor.
         debug_assert!(call.tagged.is_none());
@@ -298,11 +301,16 @@ impl Book {
                 cumulative_quantity,
                 annotation,
                 ..
-            } => self.attach_tag(call, *client_order_id, *cumulative_quantity, annotation),
+            } => {
+                self.remove_if_marked(call, call.get_owner(), *client_order_id);
+                self.attach_tag(call, *client_order_id, *cumulative_quantity, annotation)
+            }
             &ExtendedOperation::ListPage { session, start } => {
+                self.remove_session_backlog(call, Owner { client, session })?;
                 self.read_page(Owner { client, session }, start)
             }
             &ExtendedOperation::ListPageStarts { session, start } => {
+                self.remove_session_backlog(call, Owner { client, session })?;
                 self.read_page_starts(Owner { client, session }, start)
             }
             ExtendedOperation::RecordRejection(reason) => {
@@ -311,7 +319,10 @@ impl Book {
             &ExtendedOperation::FindOrder {
                 session,
                 client_order_id,
-            } => self.find_listed_order(Owner { client, session }, client_order_id),
+            } => {
+                self.remove_if_marked(call, Owner { client, session }, client_order_id);
+                self.find_listed_order(Owner { client, session }, client_order_id)
+            }
             &ExtendedOperation::TransferOrder {
                 previous_client,
                 client_order_id,
@@ -364,9 +375,13 @@ impl Book {
                 })
             }
             (Authority::Client, &Operation::GetOrder(client_order_id)) => {
+                self.remove_if_marked(call, owner, client_order_id);
                 self.read_order(owner, client_order_id)
             }
-            (Authority::Client, &Operation::ListOrders { start }) => self.list_orders(owner, start),
+            (Authority::Client, &Operation::ListOrders { start }) => {
+                self.remove_session_backlog(call, owner)?;
+                self.list_orders(owner, start)
+            }
             (
                 Authority::Client,
                 &Operation::GetDepth {
@@ -407,12 +422,18 @@ impl Book {
 
     #[inline]
     pub(crate) fn check_symbol_capacity(&self, listing: Option<Slot>) -> Result<(), RejectReason> {
-        let is_full = self.store.listings.get_count() >= self.configuration.symbols_max as usize;
-        if listing.is_none() && is_full {
-            Err(RejectReason::TooManySymbols)
-        } else {
+        if listing.is_some() || !self.is_symbol_limit_reached() {
             Ok(())
+        } else if self.may_free_symbols_by_removal() {
+            Err(RejectReason::RemovalInProgress)
+        } else {
+            Err(RejectReason::TooManySymbols)
         }
+    }
+
+    #[inline]
+    pub(crate) fn is_symbol_limit_reached(&self) -> bool {
+        self.store.listings.get_count() >= self.configuration.symbols_max as usize
     }
 
     fn set_symbol_status(
@@ -607,8 +628,10 @@ impl StateMachine for Book {
         self.free_client(firm, client);
     }
 
-    fn cancel_all_orders(&mut self, firm: ReplicaId, client: ClientId) {
-        self.schedule_client_removal(firm, client);
+    fn cancel_all_orders(&mut self, context: &Context, events: &mut impl EventSink) {
+        self.run_call(context, events, |book, _| {
+            book.schedule_client_removal(context.firm, context.client);
+        });
     }
 
     fn has_pending_work(&self) -> bool {

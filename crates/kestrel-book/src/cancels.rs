@@ -134,13 +134,11 @@ impl Book {
             if symbol.is_none_or(|symbol| symbol == key.symbol)
                 && side.is_none_or(|side| side == key.side)
             {
-                self.remove_unsolicited(call, slot, CancelReason::MassCancel);
-                canceled_count += 1;
+                canceled_count += self.cancel_in_bulk(call, slot, CancelReason::MassCancel);
             }
             slot = next_slot;
         }
 
-        self.work_units += u64::from(canceled_count);
         Ok((canceled_count, self.issue_cursor(slot)))
     }
 
@@ -149,23 +147,36 @@ impl Book {
         call: &mut Call<impl EventSink>,
     ) -> OperationResult {
         let client = call.context.client;
-        let mut canceled_count = 0;
+        let (mut canceled_count, mut removed_count) = (0, 0);
         while let Some(slot) = self.find_first_order((client, None)) {
-            if canceled_count as usize == MASS_CANCEL_ORDERS_MAX {
+            if removed_count == MASS_CANCEL_ORDERS_MAX {
                 return OperationResult::MassCanceled {
                     canceled_count,
                     next: Some(self.store.orders[slot].client_order_id),
                 };
             }
 
-            self.remove_unsolicited(call, slot, CancelReason::Firm);
-            canceled_count += 1;
-            self.work_units += 2;
+            canceled_count += self.cancel_in_bulk(call, slot, CancelReason::Firm);
+            removed_count += 1;
+            self.work_units += 1;
         }
         OperationResult::MassCanceled {
             canceled_count,
             next: None,
         }
+    }
+
+    /// Removes the order at `slot`, and returns the number of canceled orders: 0 if it had ended for another reason before.
+    fn cancel_in_bulk(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        slot: Slot,
+        reason: CancelReason,
+    ) -> u32 {
+        let earlier_reason = self.store.find_marked_reason(slot);
+        self.remove_unsolicited(call, slot, earlier_reason.unwrap_or(reason));
+        self.work_units += 1;
+        u32::from(earlier_reason.is_none())
     }
 
     /// Removes an order that the request did not name, and tells its owner.

@@ -43,11 +43,16 @@ impl Book {
     /// Returns whether [`Self::match_order`] would fill all of `taker`.
     fn can_fill_completely(&mut self, taker: &Order, reach: Reach) -> Result<bool, RejectReason> {
         let demand = self.create_demand(taker, reach);
-        if !self.is_ordinary(demand) {
+        let is_ordinary = self.is_ordinary(demand);
+        // The scan then ends within the units of an ordinary order, which the sums would exceed.
+        let is_stopped_early = !is_ordinary
+            && self.store.rules_version >= RulesVersion::V4
+            && self.has_makers_at_most(demand, ORDINARY_ORDER_COUNT);
+        if !is_ordinary && !is_stopped_early {
             let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
             self.work_units += compute_sum_work_units(ladder.get_length());
         }
-        if !self.is_covered(demand) {
+        if !is_stopped_early && !self.is_covered(demand) {
             return Ok(false);
         }
 

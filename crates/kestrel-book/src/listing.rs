@@ -187,6 +187,7 @@ impl OrderLister {
                     next_start = self.rewind_pages();
                     break;
                 }
+                OperationResult::Rejected(RejectReason::RemovalInProgress) => break,
                 result => return Err(UnexpectedResult(result)),
             }
         }

@@ -139,7 +139,7 @@ impl Book {
             match self.check_entry_rules(call, request, listing) {
                 Ok(entry) => entry,
                 Err(reason) => {
-                    self.record_refusal(reason, listing, side, price);
+                    self.record_refusal(reason, firm, listing, side, price);
                     return Err(reason);
                 }
             }
@@ -269,6 +269,7 @@ impl Book {
                     let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
                     if self.store.market.needs_checks
                         && (follows_every_fill || is_significant_fill(price, quantity))
+                        && self.may_move_band(taker.firm, maker)
                     {
                         last_price = Some(price);
                     }
@@ -377,11 +378,11 @@ impl Book {
     #[inline(always)]
     pub(crate) fn emit_depth(&self, call: &mut Call<impl EventSink>, level: Slot) {
         call.emit_event(Audience::PublicState, || {
-            let level = &self.store.levels[level];
+            let LevelKey { symbol, side, .. } = self.store.levels[level].get_key();
             EventKind::Depth(DepthUpdate {
-                symbol: level.symbol,
-                side: level.side,
-                level: level.get_totals(),
+                symbol,
+                side,
+                level: self.store.get_live_totals(level),
             })
         });
     }

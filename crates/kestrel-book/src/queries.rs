@@ -1,10 +1,11 @@
 //! The paged reads.
 
 use kestrel_memory::Slot;
-use kestrel_protocol::ids::Position;
+use kestrel_protocol::ids::{Position, RulesVersion};
 
 use crate::book::Book;
 use crate::market::Expiry;
+use crate::matching::Reach;
 use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, Owner, SESSION_LIST, compute_rank};
 use crate::work::RESULT_ENTRY_WORK_UNITS;
 use crate::{
@@ -64,12 +65,19 @@ impl Book {
             let (Some(listing), Some(first_rank)) = (listing, first_rank) else {
                 return (Vec::new(), false);
             };
-            let mut levels = self.store.iter_ladder(listing, side, first_rank);
-            let page = levels
-                .by_ref()
-                .take(DEPTH_PAGE_LEVELS)
-                .map(|(_, slot)| self.store.levels[slot].get_totals());
-            (page.collect(), levels.next().is_some())
+            let count = DEPTH_PAGE_LEVELS + 1;
+            let mut slots = if self.store.rules_version >= RulesVersion::V4 {
+                let reach = Reach::new(listing, side.get_opposite(), None);
+                let levels = self.iter_levels_from(reach, first_rank);
+                Vec::from_iter(levels.take(count).map(|(slot, _)| slot))
+            } else {
+                let levels = self.store.iter_ladder(listing, side, first_rank);
+                Vec::from_iter(levels.take(count).map(|(_, slot)| slot))
+            };
+            let has_more = slots.len() > DEPTH_PAGE_LEVELS;
+            slots.truncate(DEPTH_PAGE_LEVELS);
+            let page = slots.iter().map(|&slot| self.store.get_live_totals(slot));
+            (page.collect(), has_more)
         };
         let ((bids, has_more_bids), (asks, has_more_asks)) =
             (read_side(Side::Buy), read_side(Side::Sell));

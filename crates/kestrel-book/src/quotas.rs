@@ -156,6 +156,7 @@ impl Book {
                 self.change_market(MarketChange::FormerCopyFirms(u32::MAX));
             }
             self.split_shared_expiry_lists();
+            self.store.note_backlog();
         }
         let listing_count = self.store.listings.get_length() as Slot;
         self.store.emptied_listings.extend(0..listing_count);

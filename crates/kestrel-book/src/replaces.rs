@@ -121,7 +121,13 @@ impl Book {
             let side = self.store.levels[level].side;
             self.check_replace_rules(call, original, request.price, open_quantity)
                 .inspect_err(|&reason| {
-                    self.record_refusal(reason, Some(listing), side, Some(request.price))
+                    self.record_refusal(
+                        reason,
+                        original.firm,
+                        Some(listing),
+                        side,
+                        Some(request.price),
+                    )
                 })?;
         }
         Ok(())
@@ -147,7 +153,7 @@ impl Book {
         )?;
 
         call.emit_event(Audience::PublicState, || {
-            let mut totals = self.store.levels[level].get_totals();
+            let mut totals = self.store.get_live_totals(level);
             totals.quantity -= u128::from(self.store.orders[slot].open_quantity);
             totals.order_count -= 1;
             EventKind::Depth(DepthUpdate {

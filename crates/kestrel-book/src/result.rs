@@ -187,7 +187,8 @@ pub enum RejectReason {
     #[error("the venue is halted")]
     MarketHalted,
     /// The session's own orders await removal or, under rules version 2, too many of those that the order could reach.
-    /// From rules version 4 on, it also replaces the reason of a limit while orders that await removal count toward that.
+    /// From rules version 4 on, it also replaces the reason of a limit while orders that await removal count toward that, and
+    /// refuses a page of orders while the session has more of them than one request removes.
     #[error("expired or canceled orders are still being removed; send the request again")]
     RemovalInProgress,
     #[error("the price is not a multiple of the symbol's tick size")]

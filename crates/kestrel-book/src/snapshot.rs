@@ -269,6 +269,8 @@ pub fn read_snapshot(
     }
     codec::decode::<()>(input)?;
     index_orders(&mut store)?;
+    store.note_backlog();
+    store.mark_ended_orders();
     Ok((configuration, store))
 }
 

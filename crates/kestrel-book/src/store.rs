@@ -21,7 +21,7 @@ use crate::annotations::Annotations;
 use crate::cursors::Cursors;
 use crate::firm_counts::{Container, FirmCounts, FirmIndex, OverflowCounts};
 use crate::leases::Leases;
-use crate::market::{Expiries, Market};
+use crate::market::{EndedTotals, Ending, Expiries, Market};
 use crate::prefetch::SlotHints;
 use crate::session_names::SessionNames;
 use crate::snapshot_scan::SnapshotScan;
@@ -66,6 +66,9 @@ pub struct Store {
     pub session_names: SessionNames,
     pub expiries: Expiries,
     pub market: Market,
+    pub ended_totals: EndedTotals,
+    /// Empty between calls.
+    pub endings: Vec<Ending>,
     /// Those of the latest prepared operation.
     pub slot_hints: Cell<SlotHints>,
     /// Set while a snapshot is written in steps.
@@ -378,6 +381,9 @@ impl Store {
             let ladder = (self.levels[level].listing, key.side);
             (ladder, compute_rank(key.side, key.price))
         });
+        if order.flags.contains(OrderFlags::IS_ENDED) {
+            self.ended_totals.count_order(&order, true);
+        }
         self.count_order(level, order.firm);
         self.sessions[session].order_counts[key.side as usize] += 1;
         self.accounts.clients[self.sessions[session].account].order_count += 1;
@@ -410,6 +416,9 @@ impl Store {
             order.links[SESSION_LIST],
         );
         (self.market.skip_index).note_removal(slot, order.links[LEVEL_LIST]);
+        if order.flags.contains(OrderFlags::IS_ENDED) {
+            self.ended_totals.count_order(&order, false);
+        }
         self.uncount_order(level, order.firm);
         self.sessions[session].order_counts[self.levels[level].side as usize] -= 1;
         self.accounts.clients[self.sessions[session].account].order_count -= 1;

@@ -65,6 +65,7 @@ enum OwningEntry {
     Note(NoteKey, Option<ClientTag>),
     NameClaim(NameKey, Option<NameClaim>),
     Market(MarketChange),
+    EndedMarks(Vec<Slot>),
 }
 
 impl OwningEntry {
@@ -75,6 +76,9 @@ impl OwningEntry {
             Self::Note(key, note) => drop(store.set_note(key, note)),
             Self::NameClaim(key, claim) => _ = store.session_names.set_claim(key, claim),
             Self::Market(change) => drop(store.market.apply_change(change)),
+            Self::EndedMarks(slots) => {
+                (slots.into_iter()).for_each(|slot| store.set_ended_mark(slot, false));
+            }
         }
     }
 }
@@ -173,6 +177,10 @@ impl UndoLog {
                 .push_back((self.entries.get_mark(), entry));
             self.entries.push(UndoEntry::Owning);
         }
+    }
+
+    pub fn record_ended_marks(&mut self, slots: Vec<Slot>) {
+        self.record_owning(OwningEntry::EndedMarks(slots));
     }
 
     pub fn get_mark(&self) -> UndoMark {
@@ -311,6 +319,7 @@ impl Book {
     }
 
     pub(crate) fn change_market(&mut self, change: MarketChange) {
+        self.store.note_endings(&change);
         let inverse = self.store.market.apply_change(change);
         self.undo_log.record_owning(OwningEntry::Market(inverse));
     }

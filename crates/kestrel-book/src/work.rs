@@ -111,11 +111,9 @@ impl Book {
         let Some(operation @ (Operation::New(_) | Operation::Replace(_))) = operation else {
             return WorkClass::Ordinary;
         };
-        // The check of a `fok` order sums its whole reach, wherever its matching ends.
         let is_ordinary = |demand: Demand| {
             self.is_ordinary(demand)
-                || (!is_fill_or_kill(&operation)
-                    && self.is_stopped_within(&operation, demand, ORDINARY_ORDER_COUNT))
+                || self.is_stopped_within(&operation, demand, ORDINARY_ORDER_COUNT)
         };
         match demand.filter(|demand| !is_ordinary(*demand)) {
             None if has_backlog
@@ -214,11 +212,7 @@ impl Book {
         if self.store.rules_version < RulesVersion::V4 {
             return false;
         }
-        let Demand {
-            prevention,
-            mut reach,
-            ..
-        } = demand;
+        let mut reach = demand.reach;
         match operation {
             Operation::New(order) if order.is_post_only => return true,
             Operation::New(order) if order.price.is_none() => {
@@ -229,9 +223,14 @@ impl Book {
             }
             _ => {}
         }
+        self.has_makers_at_most(Demand { reach, ..demand }, maker_count_max)
+    }
 
+    /// Returns whether the reach, self-trade prevention or `fills_per_order` leaves at most `maker_count_max` makers.
+    pub(crate) fn has_makers_at_most(&self, demand: Demand, maker_count_max: usize) -> bool {
+        let prevention = demand.prevention;
         let mut makers = self
-            .iter_makers(reach)
+            .iter_makers(demand.reach)
             .take_while(|(_, maker)| !prevention.stops_at(maker));
         self.get_fill_limit(prevention.firm, prevention.owner.client) <= maker_count_max as u64
             || makers.nth(maker_count_max).is_none()

@@ -218,7 +218,12 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
     pub(super) fn clear_book_state(&mut self, index: ClientIndex) {
         let Registration { firm, id, .. } = self.state.clients[index].registration;
         self.state.state_machine.release_client(firm, id);
-        self.state.state_machine.cancel_all_orders(firm, id);
+        self.cancel_all_orders(index);
+    }
+
+    pub(super) fn cancel_all_orders(&mut self, index: ClientIndex) {
+        let context = self.create_context(index, SessionId(0), Authority::Quorum);
+        (self.state.state_machine).cancel_all_orders(&context, self.events);
     }
 
     fn set_successor(

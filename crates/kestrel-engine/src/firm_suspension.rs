@@ -67,8 +67,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             if rules_version >= RulesVersion::V4 {
                 self.clear_book_state(client);
             } else if rules_version == RulesVersion::V3 {
-                let id = self.state.clients[client].registration.id;
-                self.state.state_machine.cancel_all_orders(firm, id);
+                self.cancel_all_orders(client);
             }
         }
     }

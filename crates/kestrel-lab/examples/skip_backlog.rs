@@ -20,8 +20,8 @@ const ENDED_CLIENT: u32 = 0;
 const MAKER_CLIENT: u32 = 1;
 const TAKER_CLIENT: u32 = 2;
 
-fn apply_operation(book: &mut Book, client: u32, operation: Operation) -> OperationResult {
-    let context = Context {
+fn create_context(client: u32) -> Context {
+    Context {
         client: ClientId(client),
         firm: ReplicaId(client as u16),
         session: SessionId(0),
@@ -29,8 +29,11 @@ fn apply_operation(book: &mut Book, client: u32, operation: Operation) -> Operat
         position: Position(0),
         timestamp: Timestamp(0),
         rules_version: RulesVersion::CURRENT,
-    };
-    book.apply(&context, &operation, &mut NoEvents)
+    }
+}
+
+fn apply_operation(book: &mut Book, client: u32, operation: Operation) -> OperationResult {
+    book.apply(&create_context(client), &operation, &mut NoEvents)
 }
 
 fn create_order(id: u64, symbol_index: u64, side: Side, price: u64) -> Operation {
@@ -46,7 +49,7 @@ fn create_order(id: u64, symbol_index: u64, side: Side, price: u64) -> Operation
     ))
 }
 
-/// Returns a book in which two live sells follow the ended ones of each symbol.
+/// Returns a book in which two other sells follow those of `ENDED_CLIENT` in each symbol.
 fn create_book(symbol_count: u64, price_count: u64) -> anyhow::Result<Book> {
     let mut book = Book::create(&BookConfiguration::default().encode(), Mode::Final)?;
     let mut ids = Vec::from_iter(0..2 * ENDED_ORDER_COUNT);
@@ -81,13 +84,15 @@ fn create_book(symbol_count: u64, price_count: u64) -> anyhow::Result<Book> {
             create_order(id, id % symbol_count, Side::Sell, price_count),
         );
     }
-    book.cancel_all_orders(ReplicaId(ENDED_CLIENT as u16), ClientId(ENDED_CLIENT));
     Ok(book)
 }
 
 fn main() -> anyhow::Result<()> {
     for (symbol_count, price_count) in [(1, 1), (20, 1), (20, 1000), (5000, 20), (1, 500_000)] {
         let mut book = create_book(symbol_count, price_count)?;
+        let start_time = Instant::now();
+        book.cancel_all_orders(&create_context(ENDED_CLIENT), &mut NoEvents);
+        let ending = start_time.elapsed();
         let mut time_buys = || -> anyhow::Result<Duration> {
             let start_time = Instant::now();
             for symbol_index in 0..symbol_count {
@@ -102,7 +107,7 @@ fn main() -> anyhow::Result<()> {
         };
         let (first, second) = (time_buys()?, time_buys()?);
         println!(
-            "{symbol_count} symbols, {price_count} prices: first buy {first:.1?}, second {second:.1?}"
+            "{symbol_count} symbols, {price_count} prices: ending {ending:.1?}, first buy {first:.1?}, second {second:.1?}"
         );
     }
     Ok(())

@@ -72,6 +72,8 @@ impl Audience {
 pub trait EventSink {
     /// When false, the state machine need not compute events.
     const IS_ENABLED: bool = true;
+    /// When false, the state machine omits the depth updates for orders that have ended and await removal.
+    const NEEDS_ENDED_DEPTH: bool = true;
 
     fn emit_event(&mut self, audience: Audience, event: &[u8]);
 
@@ -166,7 +168,7 @@ pub trait StateMachine: Sized + Send + 'static {
     /// when the client has no room for further results.
     fn is_cancellation(operation: &[u8], rules_version: RulesVersion) -> bool;
 
-    /// Returns whether `operation` changes no state, so that it needs no session and may execute repeatedly.
+    /// Returns whether `operation` changes nothing that an answer shows, so that it needs no session and may execute repeatedly.
     fn is_read(_operation: &[u8], _rules_version: RulesVersion) -> bool {
         false
     }
@@ -243,8 +245,8 @@ pub trait StateMachine: Sized + Send + 'static {
     /// Frees the state that only the revoked `client` could use.
     fn release_client(&mut self, _firm: ReplicaId, _client: ClientId) {}
 
-    /// Cancels all orders of `client` in constant work. None of them trades afterwards, and [`Self::begin_batch`] removes them.
-    fn cancel_all_orders(&mut self, _firm: ReplicaId, _client: ClientId) {}
+    /// Ends all orders of the client of `context`. None of them trades afterwards, and [`Self::begin_batch`] removes them.
+    fn cancel_all_orders(&mut self, _context: &Context, _events: &mut impl EventSink) {}
 
     /// Returns whether [`Self::begin_batch`] has work left, for which an idle primary proposes empty batches.
     fn has_pending_work(&self) -> bool {

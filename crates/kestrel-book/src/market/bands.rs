@@ -8,7 +8,9 @@ use super::MarketChange;
 use super::protection::Terms;
 use super::state::SymbolState;
 use crate::book::Book;
-use crate::matching::require;
+use crate::firm_counts::FirmIndex;
+use crate::matching::{Reach, require};
+use crate::store::Order;
 use crate::{Price, Quantity, RejectReason, Side, Symbol, SymbolRules};
 
 /// A fill with a lower quantity leaves the reference price as it is. A high price alone gives any fill a high notional.
@@ -174,11 +176,18 @@ impl Book {
             })
     }
 
+    /// Returns whether an order of `firm` that meets `maker` is evidence of the market's price. One firm alone gives none.
+    #[inline(always)]
+    pub(crate) fn may_move_band(&self, firm: FirmIndex, maker: &Order) -> bool {
+        maker.firm != firm || self.store.rules_version < RulesVersion::V4
+    }
+
     /// Marks `side` as blocked if `reason` has kept a limit order at `price` from a best counterparty outside the band.
     #[cold]
     pub(crate) fn record_refusal(
         &mut self,
         reason: RejectReason,
+        firm: FirmIndex,
         listing: Option<Slot>,
         side: Side,
         price: Option<Price>,
@@ -186,7 +195,10 @@ impl Book {
         if reason == RejectReason::PriceBand
             && self.store.rules_version >= RulesVersion::V3
             && let Some(listing) = listing.filter(|_| price.is_some())
-            && let Some(first_price) = self.find_first_price(listing, side, price)
+            && let Some(level) = self.get_best_level(Reach::new(listing, side, price))
+            && let level = &self.store.levels[level]
+            && self.may_move_band(firm, &self.store.orders[self.find_maker(level.queue.first)])
+            && let first_price = level.price
             && let symbol = self.store.listings[listing].symbol
             && let market = &self.store.market
             && let (rules, Some(reference_price)) = market.get_band(symbol)

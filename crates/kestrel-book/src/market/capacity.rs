@@ -36,6 +36,7 @@ impl Book {
                 None => return,
             }
             self.work_units += 2;
+            self.free_listings();
         }
         call.has_counted_backlog = self.find_counted_backlog(call.context, operation).is_some();
     }
@@ -55,7 +56,7 @@ impl Book {
         }
         self.find_client_backlog(context.client)
             .or_else(|| self.find_firm_backlog(context))
-            .or_else(|| self.find_book_backlog())
+            .or_else(|| self.find_book_backlog(operation))
     }
 
     fn find_client_backlog(&self, client: ClientId) -> Option<BacklogEntry> {
@@ -106,8 +107,19 @@ impl Book {
         }
     }
 
-    fn find_book_backlog(&self) -> Option<BacklogEntry> {
-        if self.get_order_count() < self.configuration.orders_max as usize {
+    /// Returns whether a symbol may be listed only because of orders that await removal.
+    #[cold]
+    pub(crate) fn may_free_symbols_by_removal(&self) -> bool {
+        self.store.rules_version >= RulesVersion::V4
+            && self.configuration.accepts_any_symbol
+            && self.has_backlog()
+    }
+
+    fn find_book_backlog(&self, operation: &Operation) -> Option<BacklogEntry> {
+        let needs_symbol = self.is_symbol_limit_reached()
+            && self.may_free_symbols_by_removal()
+            && matches!(operation, Operation::New(order) if self.store.find_listing(order.symbol).is_none());
+        if !needs_symbol && self.get_order_count() < self.configuration.orders_max as usize {
             return None;
         }
 

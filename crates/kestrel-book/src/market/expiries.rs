@@ -2,14 +2,14 @@
 //! pay nothing for them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::mem::discriminant;
 
 use kestrel_memory::{NO_SLOT, Slot, prefetch_line};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::ids::{ClientId, RulesVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Market, MarketChange};
+use super::{Ending, Market, MarketChange};
 use crate::firm_counts::FirmIndex;
 use crate::store::{Ends, Links, OrderFlags, Store};
 use crate::{Book, Date, TimeInForce};
@@ -20,6 +20,8 @@ pub enum Expiry {
     Date(Date),
     /// A `day` order of this trading date.
     Day(Date),
+    /// A `day` order after a close that has kept this trading date. It is always due.
+    ClosedDay(Date),
 }
 
 impl Expiry {
@@ -38,7 +40,7 @@ impl Expiry {
         match self {
             Self::Time(timestamp) => TimeInForce::Gtt(timestamp),
             Self::Date(date) => TimeInForce::Gtd(date),
-            Self::Day(_) => TimeInForce::Day,
+            Self::Day(_) | Self::ClosedDay(_) => TimeInForce::Day,
         }
     }
 
@@ -49,7 +51,20 @@ impl Expiry {
             Self::Date(date) | Self::Day(date) => {
                 date < market.status.trading_date.max(cutoff.date)
             }
+            Self::ClosedDay(_) => true,
         }
+    }
+
+    /// Returns the lowest value that is not due, for each variant that has one.
+    pub(super) fn list_first_live_values(market: &Market) -> [Self; 3] {
+        let cutoff = market.expiry_cutoff;
+        let time = market.clock.timestamp.max(cutoff.timestamp);
+        let date = market.status.trading_date.max(cutoff.date);
+        [
+            Self::Time(Timestamp(time.0.saturating_add(1))),
+            Self::Date(date),
+            Self::Day(date),
+        ]
     }
 }
 
@@ -62,10 +77,11 @@ pub struct ExpiryCutoff {
 }
 
 /// The lowest value of each variant.
-const VARIANT_STARTS: [Expiry; 3] = [
+pub(super) const VARIANT_STARTS: [Expiry; 4] = [
     Expiry::Time(Timestamp(0)),
     Expiry::Date(Date(0)),
     Expiry::Day(Date(0)),
+    Expiry::ClosedDay(Date(0)),
 ];
 
 /// The client is `None` before rules version 4, when all clients shared one list for each expiry.
@@ -133,6 +149,17 @@ impl Expiries {
             .filter(|(expiry, _)| expiry.is_due(market))
     }
 
+    /// Returns the first order of each due list of the variant of `start`, from that value on.
+    pub(super) fn list_due_heads(&self, start: Expiry, market: &Market) -> Vec<Slot> {
+        let lists = self
+            .lists
+            .range((start, None)..)
+            .take_while(|((expiry, _), _)| {
+                discriminant(expiry) == discriminant(&start) && expiry.is_due(market)
+            });
+        lists.map(|(_, ends)| ends.first).collect()
+    }
+
     pub fn find_due_client_order(&self, market: &Market, client: ClientId) -> Option<Slot> {
         VARIANT_STARTS.into_iter().find_map(|start| {
             let &(owner, expiry) = self.client_lists.range((client, start)..).next()?;
@@ -168,14 +195,17 @@ impl Book {
                 Expiry::Time(_) => {
                     cutoff.timestamp = previous.timestamp.max(market.clock.timestamp)
                 }
-                _ => cutoff.date = previous.date.max(market.status.trading_date),
+                Expiry::Date(_) | Expiry::Day(_) => {
+                    cutoff.date = previous.date.max(market.status.trading_date)
+                }
+                Expiry::ClosedDay(_) => {}
             }
         }
         if cutoff != previous && self.store.rules_version >= RulesVersion::V3 {
             self.change_market(MarketChange::ExpiryCutoff(cutoff));
         }
         if self.store.rules_version >= RulesVersion::V4 {
-            self.move_day_orders_back();
+            self.align_day_orders();
         }
     }
 
@@ -190,20 +220,30 @@ impl Book {
         }
     }
 
-    /// After a step back of the trading date, lets the `day` orders of a later date expire at the next close.
-    fn move_day_orders_back(&mut self) {
+    /// Handles a status that no advance of the trading date explains, after a change of the schedule or a step back of
+    /// time. While the venue is open, `day` orders of a later date get the current one. While it is closed, all expire.
+    fn align_day_orders(&mut self) {
         let market = &self.store.market;
-        let current = Expiry::Day(market.status.trading_date.max(market.expiry_cutoff.date));
-        let later_keys = (
-            Bound::Excluded((current, Some(ClientId(u32::MAX)))),
-            Bound::Unbounded,
-        );
+        let date = market.status.trading_date.max(market.expiry_cutoff.date);
+        let (first_date, expiry) = if market.status.is_open {
+            (date.0.checked_add(1).map(Date), Expiry::Day(date))
+        } else {
+            (Some(date), Expiry::ClosedDay(market.status.trading_date))
+        };
+        let Some(first_date) = first_date else {
+            return;
+        };
+
+        let keys = (Expiry::Day(first_date), None)..(Expiry::ClosedDay(Date(0)), None);
+        let mut has_moved = false;
         while let Some((_, &Ends { first, .. })) =
-            self.store.expiries.lists.range(later_keys).next()
+            self.store.expiries.lists.range(keys.clone()).next()
         {
             self.unlink_expiry(first);
-            self.link_expiry(first, current);
+            self.link_expiry(first, expiry);
+            has_moved = true;
         }
+        (self.store.endings).extend(has_moved.then_some(Ending::Expiries(expiry)));
     }
 
     /// Returns the latest trading day that has closed and of which orders still await their expiry.
@@ -214,7 +254,7 @@ impl Book {
             let due_range = (variant(Date(0)), None)..(variant(market.status.trading_date), None);
             match self.store.expiries.lists.range(due_range).next_back()?.0 {
                 (Expiry::Date(date) | Expiry::Day(date), _) => Some(*date),
-                (Expiry::Time(_), _) => None,
+                (Expiry::Time(_) | Expiry::ClosedDay(_), _) => None,
             }
         };
         let last_due = find_last_due(Expiry::Date).max(find_last_due(Expiry::Day))?;

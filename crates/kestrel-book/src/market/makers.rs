@@ -50,8 +50,17 @@ impl Book {
 
     /// Iterates over the levels in `reach` that have a maker, best first.
     pub(crate) fn iter_levels(&self, reach: Reach) -> impl Iterator<Item = (Slot, &Level)> {
-        let mut levels = self.store.iter_ladder(reach.listing, reach.maker_side, 0);
-        let mut start_rank = Some(0);
+        self.iter_levels_from(reach, 0)
+    }
+
+    /// Like [`Self::iter_levels`], from `first_rank` on.
+    pub(crate) fn iter_levels_from(
+        &self,
+        reach: Reach,
+        first_rank: u64,
+    ) -> impl Iterator<Item = (Slot, &Level)> {
+        let mut levels = (self.store).iter_ladder(reach.listing, reach.maker_side, first_rank);
+        let mut start_rank = Some(first_rank);
         let slots = iter::from_fn(move || {
             if !self.may_skip_orders() {
                 let (rank, slot) = levels.next()?;

@@ -5,6 +5,7 @@ mod bands;
 mod batch;
 mod capacity;
 mod drop_copy;
+mod ended;
 mod expiries;
 mod makers;
 mod operation;
@@ -26,6 +27,7 @@ pub use bands::{
     REFERENCE_QUANTITY_MIN,
 };
 pub use batch::{CLOCK_STEP_GRACE_US, OUTAGE_GAP_US, compute_lease_timeout_min_us};
+pub(crate) use ended::{EndedTotals, Ending};
 pub(crate) use expiries::{Expiries, Expiry, ExpiryListKey};
 pub use operation::{
     CONTROLS_PER_FIRM_MAX, ClientInfo, DROP_COPIES_PER_FIRM_MAX, KillSwitch, LEASE_TIMEOUT_MAX_US,

@@ -173,12 +173,7 @@ impl Book {
     }
 
     /// Returns the first price at which an order of `side` with the limit `price` would trade.
-    pub(super) fn find_first_price(
-        &self,
-        listing: Slot,
-        side: Side,
-        price: Option<Price>,
-    ) -> Option<Price> {
+    fn find_first_price(&self, listing: Slot, side: Side, price: Option<Price>) -> Option<Price> {
         let level = self.get_best_level(Reach::new(listing, side, price))?;
         Some(self.store.levels[level].price)
     }

@@ -63,7 +63,8 @@ impl Book {
         OperationResult::Client(Box::new(ClientInfo {
             limits: self.get_limits(account),
             rules: market.get_client_rules(client),
-            order_count: account.order_count,
+            order_count: account.order_count
+                - self.store.ended_totals.get_client_order_count(client),
             kill_switch: market.get_control((client, None)).kill_switch,
             is_drop_copy,
             has_other_copy_gateway: is_drop_copy
@@ -90,12 +91,11 @@ impl Book {
 
         let page = ids.iter().take(SESSION_PAGE_SIZE).map(|&session| {
             let control = market.get_control((client, Some(session)));
+            let owner = Owner { client, session };
             SessionInfo {
                 session,
-                order_count: self
-                    .store
-                    .count_session_orders(Owner { client, session }, None)
-                    as u32,
+                order_count: self.store.count_session_orders(owner, None) as u32
+                    - self.store.count_ended_orders(owner),
                 kill_switch: control.kill_switch,
                 has_lease: control.is_armed(),
             }

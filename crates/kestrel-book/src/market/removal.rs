@@ -10,7 +10,7 @@ use super::MarketChange;
 use super::state::{Control, Scope, list_scopes};
 use crate::CancelReason;
 use crate::book::{Book, Call};
-use crate::store::{LEVEL_LIST, Owner, SESSION_LIST, Store};
+use crate::store::{LEVEL_LIST, OrderFlags, Owner, SESSION_LIST, Store};
 
 /// One removal for this much batch time, which takes about a twentieth of the executor's time.
 const REMOVAL_INTERVAL_US: u64 = 4;
@@ -37,6 +37,12 @@ impl Store {
         let reason = scopes.iter().find_map(|scope| market.removals.get(scope));
         let is_expired = || (self.find_expiry(slot)).is_some_and(|expiry| expiry.is_due(market));
         (reason.copied()).or_else(|| is_expired().then_some(CancelReason::Expired))
+    }
+
+    /// Like [`Self::find_removal_reason`], but `None` under the rules before version 4, which mark no order.
+    pub(crate) fn find_marked_reason(&self, slot: Slot) -> Option<CancelReason> {
+        let is_marked = self.orders[slot].flags.contains(OrderFlags::IS_ENDED);
+        is_marked.then(|| self.find_removal_reason(slot))?
     }
 }
 

@@ -107,7 +107,7 @@ impl Market {
                 || schedule.weekdays.contains(&date.get_weekday()) && !holidays.contains(date)
         };
         let date = match expiry {
-            Expiry::Day(date) => date,
+            Expiry::Day(date) | Expiry::ClosedDay(date) => date,
             Expiry::Date(date) => (0..=date.0).map(Date).rfind(has_traded).unwrap_or(date),
             Expiry::Time(time) if time > self.status.opens_at => self.status.trading_date,
             Expiry::Time(time) => {

@@ -55,6 +55,8 @@ impl OrderFlags {
     pub const HAS_EXPIRY: Self = Self(4);
     /// [`super::Store::cursors`] has an entry for its slot.
     pub const HAS_CURSOR: Self = Self(8);
+    /// It awaits removal, and [`super::Store::ended_totals`] includes it.
+    pub const IS_ENDED: Self = Self(16);
 
     #[inline(always)]
     pub const fn new(is_post_only: bool, is_short_sale: bool) -> Self {

@@ -15,6 +15,11 @@ pub(super) enum BacklogEntry {
 impl ReferenceBook {
     /// Makes all orders of `client` await removal.
     pub fn cancel_all_orders(&mut self, client: ClientId) {
+        self.end_client_orders(client, &mut |_, _| {});
+    }
+
+    /// Like [`Self::cancel_all_orders`], and emits the depth updates.
+    pub fn end_client_orders(&mut self, client: ClientId, emit: &mut impl EventHandler) {
         if self
             .accounts
             .get(&client)
@@ -24,6 +29,7 @@ impl ReferenceBook {
                 .removals
                 .entry((client, None))
                 .or_insert(CancelReason::Firm);
+            self.hide_ended_orders(emit);
         }
     }
 
@@ -36,6 +42,11 @@ impl ReferenceBook {
     ) {
         self.venue.is_scan_incomplete = false;
         self.venue.has_counted_backlog = false;
+        if let (Operation::Cancel { .. }, Authority::Client) = (operation, context.authority)
+            && let Some(id) = operation.get_target_id()
+        {
+            self.remove_if_hidden(OrderKey::new(context, id), emit);
+        }
         let is_order = matches!(operation, Operation::New(_) | Operation::Replace(_));
         if !is_order || context.authority != Authority::Client || !self.venue.has_backlog() {
             return;
@@ -90,6 +101,7 @@ impl ReferenceBook {
                 }
             }
             step_count += 1;
+            self.free_symbols();
         }
         self.work_units += 2 * step_count as u64;
     }
@@ -124,7 +136,9 @@ impl ReferenceBook {
             &|client| client.is_some_and(|client| venue.firms[&client] == context.firm),
             &|_| true,
         ];
-        let holders = self.list_full_holders(context).into_iter().zip(selectors);
+        let mut full_holders = self.list_full_holders(context);
+        full_holders[2] |= matches!(operation, Operation::New(order) if self.is_blocked_by_unused_symbols(order.symbol));
+        let holders = full_holders.into_iter().zip(selectors);
         holders
             .filter(|(is_full, _)| *is_full)
             .find_map(|(_, selector)| find_entry(selector))

@@ -6,7 +6,7 @@ use kestrel_book::{
     BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, Price, REFERENCE_NOTIONAL_MIN,
     REFERENCE_QUANTITY_MIN, RejectReason, Side, SymbolRules,
 };
-use kestrel_protocol::ids::RulesVersion;
+use kestrel_protocol::ids::{ReplicaId, RulesVersion};
 
 use super::{Order, ReferenceBook, require};
 
@@ -96,6 +96,9 @@ impl ReferenceBook {
         let is_within =
             |centre, count, price| clamp_price(rules, centre, count, side, price) == price;
         let first_price = self.find_maker(order).map(|maker| maker.price);
+        let meets_own_firm = self
+            .find_maker(order)
+            .is_some_and(|maker| maker.firm == order.firm);
         let reference = self.venue.references.get_mut(&order.symbol);
         let mut centre = reference
             .as_ref()
@@ -114,9 +117,11 @@ impl ReferenceBook {
                 let duration_us = reference
                     .find_blocked_duration_us(side, now_us)
                     .unwrap_or(0);
-                reference
-                    .blocked_since_us
-                    .insert(side, now_us - duration_us);
+                if !meets_own_firm || self.rules_version < RulesVersion::V4 {
+                    reference
+                        .blocked_since_us
+                        .insert(side, now_us - duration_us);
+                }
                 if duration_us >= BLOCKED_DURATION_MAX_US
                     || is_within(
                         reference.price,
@@ -148,10 +153,13 @@ impl ReferenceBook {
         Ok(clamp_price(rules, centre, 1, side, order.price))
     }
 
-    /// Updates the reference price from the price and the quantity of each fill of `taker`.
-    pub(super) fn record_fills(&mut self, taker: &Order, fills: &[(Price, u64)]) {
+    /// Updates the reference price from the price, the quantity and the maker's firm of each fill of `taker`.
+    pub(super) fn record_fills(&mut self, taker: &Order, fills: &[(Price, u64, ReplicaId)]) {
         let follows_every_fill = self.rules_version < RulesVersion::V3;
-        let Some(&(price, _)) = fills.iter().rfind(|&&(price, quantity)| {
+        let Some(&(price, ..)) = fills.iter().rfind(|&&(price, quantity, firm)| {
+            if firm == taker.firm && self.rules_version >= RulesVersion::V4 {
+                return false;
+            }
             let notional = price.0.saturating_mul(quantity);
             follows_every_fill
                 || (quantity >= REFERENCE_QUANTITY_MIN.0 && notional >= REFERENCE_NOTIONAL_MIN.0)

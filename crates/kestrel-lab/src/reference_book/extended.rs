@@ -147,7 +147,7 @@ impl Order {
             price: Some(self.price),
             time_in_force: match self.expiry {
                 None => TimeInForce::Gtc,
-                Some(Expiry::Day(_)) => TimeInForce::Day,
+                Some(Expiry::Day(_) | Expiry::ClosedDay(_)) => TimeInForce::Day,
                 Some(Expiry::Date(date)) => TimeInForce::Gtd(date),
                 Some(Expiry::Time(time)) => TimeInForce::Gtt(time),
             },
@@ -361,6 +361,7 @@ impl ReferenceBook {
     ) -> OperationResult {
         self.begin_operation(context);
         let result = self.dispatch_extended(context, operation, emit);
+        self.hide_ended_orders(emit);
         self.free_symbols();
         result.unwrap_or_else(OperationResult::Rejected)
     }
@@ -399,10 +400,12 @@ impl ReferenceBook {
                 ..
             } => {
                 let key = OrderKey::new(context, client_order_id);
+                self.remove_if_hidden(key, emit);
                 let order = self.attach_tag(context, key, cumulative_quantity, annotation)?;
                 Emitter::new(context, emit).emit_change(Some(key), OrderChange::Attached(order));
             }
             ExtendedOperation::ListPage { session, start } => {
+                self.remove_hidden_orders(context.client, session, emit)?;
                 let (orders, next) = self.read_page(context, session, start)?;
                 self.work_units += RESULT_ENTRY_WORK_UNITS * orders.len() as u64;
                 let next = self.issue_cursor(next);
@@ -419,6 +422,7 @@ impl ReferenceBook {
                     session,
                     ..OrderKey::new(context, client_order_id)
                 };
+                self.remove_if_hidden(key, emit);
                 let order = ListedOrder {
                     state: self
                         .find_order(key)
@@ -435,6 +439,7 @@ impl ReferenceBook {
                 });
             }
             ExtendedOperation::ListPageStarts { session, start } => {
+                self.remove_hidden_orders(context.client, session, emit)?;
                 return self.read_page_starts(context, session, start);
             }
             ExtendedOperation::TransferOrder {

@@ -77,6 +77,7 @@ impl Order {
                 mode => mode,
             },
             client_prevention: venue.get_client_prevention(context),
+            is_hidden: false,
             entry_number: number,
             priority_number: number,
             expiry_rank: create_expiry_rank(context.rules_version, context.client, number),
@@ -294,7 +295,7 @@ impl ReferenceBook {
     }
 
     fn can_fill_completely(&self, context: &Context, taker: &Order) -> Result<bool, RejectReason> {
-        if !self.is_covered(taker) {
+        if !self.is_covered(taker) && !self.is_stopped_early(context, taker) {
             return Ok(false);
         }
 
@@ -368,7 +369,11 @@ impl ReferenceBook {
                 );
                 continue;
             }
-            fills.push((maker.price, maker.open_quantity.min(taker.open_quantity)));
+            fills.push((
+                maker.price,
+                maker.open_quantity.min(taker.open_quantity),
+                maker.firm,
+            ));
             fill_orders(
                 context,
                 &self.venue,

@@ -6,6 +6,7 @@
 mod backlog;
 mod bands;
 mod extended;
+mod hidden;
 mod matching;
 mod queries;
 mod quotas;
@@ -85,6 +86,8 @@ struct Order {
     priority_number: u64,
     /// Orders the removal of the orders with one expiry.
     expiry_rank: ExpiryRank,
+    /// Set from rules version 4 on, while it awaits removal.
+    is_hidden: bool,
 }
 
 #[derive(Clone, Default)]
@@ -93,14 +96,16 @@ struct Level {
     /// Every order of `queue` with a lower priority number awaits removal.
     live_priority_min: u64,
     quantity: u128,
+    hidden_quantity: u128,
+    hidden_count: u32,
 }
 
 impl Level {
     fn to_depth_level(&self, price: Price) -> DepthLevel {
         DepthLevel {
             price,
-            quantity: self.quantity,
-            order_count: self.queue.len() as u32,
+            quantity: self.quantity - self.hidden_quantity,
+            order_count: self.queue.len() as u32 - self.hidden_count,
         }
     }
 }
@@ -129,6 +134,7 @@ struct Session {
     ids_by_entry: BTreeMap<u64, ClientOrderId>,
     /// Indexed by [`Side`].
     order_counts: [u32; 2],
+    hidden_count: u32,
 }
 
 #[derive(Clone, Default)]
@@ -232,6 +238,7 @@ impl ReferenceBook {
         };
         self.venue
             .copy_request(context, *operation, None, &result, emit);
+        self.hide_ended_orders(emit);
         self.free_symbols();
         result
     }
@@ -269,8 +276,13 @@ impl ReferenceBook {
                 side,
                 start,
             } => self.cancel_matching(context, symbol, side, start, emit),
-            Operation::GetOrder(id) => self.read_order(context, id),
-            Operation::ListOrders { start } => self.list_orders(context, start),
+            Operation::GetOrder(id) => {
+                self.remove_if_hidden(OrderKey::new(context, id), emit);
+                self.read_order(context, id)
+            }
+            Operation::ListOrders { start } => self
+                .remove_hidden_orders(context.client, context.session, emit)
+                .and_then(|()| self.list_orders(context, start)),
             Operation::GetDepth {
                 symbol,
                 bids_below,
@@ -393,13 +405,15 @@ impl ReferenceBook {
     ) -> OperationResult {
         self.work_units += orders.len() as u64;
         for order in orders {
+            let earlier_reason = self.venue.find_removal_reason(order);
+            let reason = earlier_reason.filter(|_| order.is_hidden).unwrap_or(reason);
             self.remove_order(order.key);
             self.copy_order(*order, emit);
             emit_cancellation(&self.venue, context.timestamp, order, reason, emit);
             self.emit_depth(order, emit);
         }
         OperationResult::MassCanceled {
-            canceled_count: orders.len() as u32,
+            canceled_count: orders.iter().filter(|order| !order.is_hidden).count() as u32,
             next,
         }
     }
@@ -446,11 +460,26 @@ impl ReferenceBook {
     }
 
     fn check_symbol_capacity(&self, symbol: Symbol) -> Result<(), RejectReason> {
-        let has_capacity = self.markets.len() < self.configuration.symbols_max as usize;
+        if self.is_blocked_by_unused_symbols(symbol) {
+            return Err(RejectReason::RemovalInProgress);
+        }
         require(
-            has_capacity || self.markets.contains_key(&symbol),
+            self.has_symbol_capacity(symbol),
             RejectReason::TooManySymbols,
         )
+    }
+
+    fn has_symbol_capacity(&self, symbol: Symbol) -> bool {
+        self.markets.len() < self.configuration.symbols_max as usize
+            || self.markets.contains_key(&symbol)
+    }
+
+    /// Returns whether the removal of the backlog may make room for `symbol`.
+    fn is_blocked_by_unused_symbols(&self, symbol: Symbol) -> bool {
+        !self.has_symbol_capacity(symbol)
+            && self.rules_version >= RulesVersion::V4
+            && self.configuration.accepts_any_symbol
+            && self.venue.has_backlog()
     }
 
     fn find_session(&self, client: ClientId, session: SessionId) -> Option<&Session> {
@@ -484,6 +513,8 @@ impl ReferenceBook {
             .or_default();
         level.queue.insert(order.priority_number, order.key);
         level.quantity += u128::from(order.open_quantity);
+        level.hidden_quantity += u128::from(order.open_quantity) * u128::from(order.is_hidden);
+        level.hidden_count += u32::from(order.is_hidden);
         let account = self.accounts.entry(order.key.client).or_default();
         let session = account.sessions.entry(order.key.session).or_default();
         session.orders.insert(order.key.id, order);
@@ -491,6 +522,7 @@ impl ReferenceBook {
             .ids_by_entry
             .insert(order.entry_number, order.key.id);
         session.order_counts[order.side as usize] += 1;
+        session.hidden_count += u32::from(order.is_hidden);
         account.order_count += 1;
         self.order_count += 1;
         self.holdings
@@ -508,8 +540,10 @@ impl ReferenceBook {
             self.venue
                 .expiring_orders
                 .remove(&(expiry, order.expiry_rank));
+            (self.venue.hidden_expiries).remove(&(expiry, order.expiry_rank));
         }
         session.order_counts[order.side as usize] -= 1;
+        session.hidden_count -= u32::from(order.is_hidden);
         account.order_count -= 1;
         self.order_count -= 1;
         self.holdings
@@ -530,6 +564,8 @@ impl ReferenceBook {
         let level = levels.get_mut(&rank).expect("a resting order has a level");
         level.queue.remove(&order.priority_number);
         level.quantity -= u128::from(order.open_quantity);
+        level.hidden_quantity -= u128::from(order.open_quantity) * u128::from(order.is_hidden);
+        level.hidden_count -= u32::from(order.is_hidden);
         if level.queue.is_empty() {
             levels.remove(&rank);
         }

@@ -126,7 +126,7 @@ fn read_levels(market: &Market, side: Side, bound: Option<Price>) -> (Vec<DepthL
     let mut levels = market.sides[side as usize]
         .range(first_rank..)
         .map(|(rank, level)| level.to_depth_level(Price(get_level_rank(side, *rank))))
-        .filter(|level| Some(level.price) != bound);
+        .filter(|level| Some(level.price) != bound && level.order_count > 0);
     let page = levels.by_ref().take(DEPTH_PAGE_LEVELS).collect();
     (page, levels.next().is_some())
 }

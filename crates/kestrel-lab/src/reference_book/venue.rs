@@ -25,7 +25,15 @@ pub(super) enum Expiry {
     Time(Timestamp),
     Date(Date),
     Day(Date),
+    ClosedDay(Date),
 }
+
+pub(super) const EXPIRY_STARTS: [Expiry; 4] = [
+    Expiry::Time(Timestamp(0)),
+    Expiry::Date(Date(0)),
+    Expiry::Day(Date(0)),
+    Expiry::ClosedDay(Date(0)),
+];
 
 /// The order's client, from rules version 4 on, and the number at which the order got its expiry or lost its priority.
 pub(super) type ExpiryRank = (Option<ClientId>, u64);
@@ -59,6 +67,10 @@ pub(super) struct Venue {
     pub lease_endings: BTreeMap<Scope, bool>,
     pub kill_switches: BTreeMap<Scope, KillSwitch>,
     pub removals: BTreeMap<Scope, CancelReason>,
+    /// Those of `removals` whose orders are hidden.
+    pub hidden_scopes: BTreeSet<Scope>,
+    /// The expiries and ranks of the orders that are hidden because they have expired.
+    pub hidden_expiries: BTreeSet<(Expiry, ExpiryRank)>,
     pub expiring_orders: BTreeMap<(Expiry, ExpiryRank), OrderKey>,
     /// Set if the current request has not examined all orders that it could reach.
     pub is_scan_incomplete: bool,
@@ -90,6 +102,8 @@ impl Venue {
             lease_endings: BTreeMap::new(),
             kill_switches: BTreeMap::new(),
             removals: BTreeMap::new(),
+            hidden_scopes: BTreeSet::new(),
+            hidden_expiries: BTreeSet::new(),
             expiring_orders: BTreeMap::new(),
             is_scan_incomplete: false,
             has_counted_backlog: false,
@@ -128,16 +142,12 @@ impl Venue {
             Expiry::Date(date) | Expiry::Day(date) => {
                 self.status.trading_date.max(self.expired_date) > date
             }
+            Expiry::ClosedDay(_) => true,
         }
     }
 
     fn find_expired_order(&self) -> Option<OrderKey> {
-        let starts = [
-            Expiry::Time(Timestamp(0)),
-            Expiry::Date(Date(0)),
-            Expiry::Day(Date(0)),
-        ];
-        let mut firsts = starts
+        let mut firsts = EXPIRY_STARTS
             .into_iter()
             .filter_map(|start| self.expiring_orders.range((start, (None, 0))..).next());
         firsts
@@ -330,20 +340,26 @@ impl ReferenceBook {
         }
         self.venue.retain_expiries();
         self.move_day_orders_back();
+        self.hide_ended_orders(emit);
         self.free_symbols();
     }
 
-    /// Gives the current trading date to the `day` orders of a later one.
+    /// Gives the current trading date to the `day` orders of a later one, or expires all while the venue is closed.
     pub(super) fn move_day_orders_back(&mut self) {
         if self.rules_version < RulesVersion::V4 {
             return;
         }
-        let current = Expiry::Day(self.venue.status.trading_date.max(self.venue.expired_date));
-        let last_rank = (Some(ClientId(u32::MAX)), u64::MAX);
+        let status = self.venue.status;
+        let day = Expiry::Day(status.trading_date.max(self.venue.expired_date));
+        let (first_rank, current) = if status.is_open {
+            ((Some(ClientId(u32::MAX)), u64::MAX), day)
+        } else {
+            ((None, 0), Expiry::ClosedDay(status.trading_date))
+        };
         while let Some((_, &key)) = self
             .venue
             .expiring_orders
-            .range((current, last_rank)..)
+            .range((day, first_rank)..(Expiry::ClosedDay(Date(0)), (None, 0)))
             .next()
         {
             let mut order = self.remove_order(key).expect("the order rests");
@@ -374,6 +390,7 @@ impl ReferenceBook {
         let reason = self.venue.removals[&scope];
         if orders.len() <= budget {
             self.venue.removals.remove(&scope);
+            self.venue.hidden_scopes.remove(&scope);
         }
         for order in orders.iter().take(budget) {
             self.remove_unsolicited(timestamp, order.key, reason, emit);

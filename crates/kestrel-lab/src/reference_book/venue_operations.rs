@@ -338,10 +338,10 @@ impl ReferenceBook {
             MarketOperation::GetClient => OperationResult::Client(Box::new(ClientInfo {
                 limits: self.get_limits(client),
                 rules: venue.get_client_rules(client),
-                order_count: self
-                    .accounts
-                    .get(&client)
-                    .map_or(0, |account| account.order_count),
+                order_count: self.accounts.get(&client).map_or(0, |account| {
+                    let sessions = account.sessions.values();
+                    account.order_count - sessions.map(|session| session.hidden_count).sum::<u32>()
+                }),
                 kill_switch: venue.get_kill_switch((client, None)),
                 is_drop_copy: venue.drop_copies.contains(&(context.firm, client)),
                 has_other_copy_gateway: self.has_other_copy_gateway(context),
@@ -410,17 +410,16 @@ impl ReferenceBook {
         let ids = (known_ids.copied().filter(|id| count_orders(*id) > 0))
             .chain(scopes.filter_map(|scope| scope.1));
         let ids = BTreeSet::from_iter(ids.filter(|id| *id >= start));
-        let sessions =
-            Vec::from_iter(
-                ids.iter()
-                    .take(SESSION_PAGE_SIZE)
-                    .map(|&session| SessionInfo {
-                        session,
-                        order_count: count_orders(session) as u32,
-                        kill_switch: self.venue.get_kill_switch((client, Some(session))),
-                        has_lease: self.venue.is_armed((client, Some(session))),
-                    }),
-            );
+        let sessions = Vec::from_iter(ids.iter().take(SESSION_PAGE_SIZE).map(|&session| {
+            SessionInfo {
+                session,
+                order_count: count_orders(session) as u32
+                    - (self.find_session(client, session))
+                        .map_or(0, |session| session.hidden_count),
+                kill_switch: self.venue.get_kill_switch((client, Some(session))),
+                has_lease: self.venue.is_armed((client, Some(session))),
+            }
+        }));
 
         self.work_units += RESULT_ENTRY_WORK_UNITS * sessions.len() as u64;
         let next = ids.into_iter().nth(SESSION_PAGE_SIZE);

@@ -39,13 +39,7 @@ impl ReferenceBook {
                     taker.is_some_and(|taker| self.find_maker(&taker).is_some())
                 } else {
                     let taker = taker.filter(|taker| {
-                        is_fill_or_kill(&operation)
-                            || !self.is_stopped_within(
-                                context,
-                                &operation,
-                                *taker,
-                                ORDINARY_ORDER_COUNT,
-                            )
+                        !self.is_stopped_within(context, &operation, *taker, ORDINARY_ORDER_COUNT)
                     });
                     match taker.map(|taker| self.classify_taker(&taker)) {
                         None | Some(WorkClass::Ordinary) => {
@@ -121,7 +115,18 @@ impl ReferenceBook {
                 taker.price = clamp_price(rules, reference.price, 1, order.side, taker.price);
             }
         }
-        let makers = Vec::from_iter(self.iter_makers(&taker).take(count + 1));
+        self.has_makers_at_most(context, &taker, count)
+    }
+
+    /// Returns whether the check of the `fok` order `taker` goes without the sums over its reach.
+    pub(super) fn is_stopped_early(&self, context: &Context, taker: &Order) -> bool {
+        context.rules_version >= RulesVersion::V4
+            && self.classify_taker(taker) != WorkClass::Ordinary
+            && self.has_makers_at_most(context, taker, ORDINARY_ORDER_COUNT)
+    }
+
+    fn has_makers_at_most(&self, context: &Context, taker: &Order, count: usize) -> bool {
+        let makers = Vec::from_iter(self.iter_makers(taker).take(count + 1));
         makers.len() <= count
             || self.get_fill_limit(context) <= count as u64
             || makers.iter().any(|maker| taker.is_stopped_by(maker))
@@ -193,7 +198,9 @@ impl ReferenceBook {
     /// Returns the units of the check whether the `fok` order `taker` can fill.
     pub(super) fn count_check_units(&self, context: &Context, taker: &Order) -> u64 {
         let mut units = 0;
-        if self.classify_taker(taker) != WorkClass::Ordinary {
+        let is_stopped_early = self.is_stopped_early(context, taker);
+        let is_scanned = is_stopped_early || self.is_covered(taker);
+        if self.classify_taker(taker) != WorkClass::Ordinary && !is_stopped_early {
             let levels = &self.markets[&taker.symbol].sides[taker.side.get_opposite() as usize];
             units += compute_sum_work_units(levels.len());
         }
@@ -202,9 +209,9 @@ impl ReferenceBook {
         if taker.has_prevention() {
             limit = limit.min(FOK_SCAN_ORDERS_MAX as u64);
         }
-        if self.is_skipping_orders() && self.is_covered(taker) {
+        if self.is_skipping_orders() && is_scanned {
             units += self.count_deciding_makers(taker, limit);
-        } else if limit < UNLIMITED && self.is_covered(taker) {
+        } else if limit < UNLIMITED && is_scanned {
             units += self.count_scan_units(taker, limit);
         }
         units

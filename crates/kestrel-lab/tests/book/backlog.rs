@@ -112,10 +112,8 @@ fn takers_skip_the_day_orders_of_the_previous_day() {
 #[test]
 fn takers_skip_the_orders_of_a_suspended_firm() {
     check_takers_skip_ended_orders(&[0, 1, 2], TimeInForce::Gtc, |venue| {
-        for client in [0, 2].map(|owner| create_context(owner, None).client) {
-            venue.books.book.cancel_all_orders(ReplicaId(0), client);
-            venue.books.reference.cancel_all_orders(client);
-        }
+        venue.cancel_all_orders(0);
+        venue.cancel_all_orders(2);
     });
 }
 

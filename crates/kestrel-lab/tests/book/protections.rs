@@ -237,7 +237,7 @@ fn reference_prices_from_trades_hold_half_of_the_listings_at_most() {
             };
             assert!(
                 books
-                    .execute_operation(0, Operation::New(order))
+                    .execute_operation(4 * side as u32, Operation::New(order))
                     .0
                     .is_accepted()
             );

@@ -473,27 +473,6 @@ fn replace_to_a_total_of_zero_removes_the_order() {
     assert_eq!(order_counts, [[1, 1], [1, 0]]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: the depth shows expired orders")]
-fn known_issue_depth_shows_orders_that_await_removal() {
-    let mut venue = Venue::create_default();
-    rest_expiring_orders(&mut venue, 0, 100);
-    venue.advance_time(1);
-    assert_eq!(venue.enter(4, create_order(0, Side::Buy, 1)), Ok(0));
-    let query = Operation::GetDepth {
-        symbol: "A".parse().unwrap(),
-        bids_below: None,
-        asks_above: None,
-    };
-    let (OperationResult::Depth(depth), _) = venue.trade(4, query) else {
-        panic!("the result of GetDepth is a page of depth");
-    };
-    assert!(
-        depth.asks.is_empty(),
-        "known issue: the depth shows expired orders"
-    );
-}
-
 fn is_mass_cancel_accepted(venue: &mut Venue, client: u32, symbol: &str) -> bool {
     let mass_cancel = Operation::MassCancel {
         symbol: symbol.parse().ok(),
@@ -587,71 +566,113 @@ fn known_issue_stored_time_zone_with_a_misleading_sign_stays_in_force() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a fok order may be throttled")]
-fn known_issue_fok_order_with_a_fill_quota_of_four_may_be_throttled() {
-    let mut venue = Venue::create_default();
-    venue
-        .books
-        .set_quota(CLIENT_HOLDER, Resource::FillsPerOrder, 4);
-    venue.rest_sells(4, 50, TimeInForce::Gtc);
-    let order = NewOrder {
-        time_in_force: TimeInForce::Fok,
-        ..create_order(0, Side::Buy, 50)
-    };
-    let class = venue.books.book.classify_work(
-        &create_context(0, None),
-        &codec::encode(&Operation::New(order)),
-    );
-    assert!(
-        class == WorkClass::Ordinary,
-        "known issue: a fok order may be throttled"
-    );
+fn fok_order_that_a_rule_stops_within_four_makers_is_ordinary() {
+    for (quota, prevention, quantity, expected) in [
+        (4, SelfTradePrevention::Off, 50, Err(FillQuota)),
+        (4, SelfTradePrevention::Off, 9999, Err(FillQuota)),
+        (99, SelfTradePrevention::CancelIncomingFirm, 50, Ok(0)),
+    ] {
+        let [_, (class, result)] = compare_versions(|venue| {
+            (venue.books).set_quota(CLIENT_HOLDER, Resource::FillsPerOrder, quota);
+            for id in 0..300 {
+                let order = NewOrder {
+                    price: Some(Price(1 + id)),
+                    ..create_order(id, Side::Sell, 1)
+                };
+                venue.enter(if id == 4 { 2 } else { 4 }, order).unwrap();
+            }
+            let order = NewOrder {
+                time_in_force: TimeInForce::Fok,
+                self_trade_prevention: prevention,
+                ..create_priced_order(0, Side::Buy, quantity, "market")
+            };
+            let context = Context {
+                rules_version: venue.rules_version,
+                ..create_context(0, None)
+            };
+            let class =
+                (venue.books.book).classify_work(&context, &codec::encode(&Operation::New(order)));
+            (class, venue.enter(0, order))
+        });
+        assert_eq!((class, result), (WorkClass::Ordinary, expected));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: expired orders fill symbols_max")]
-fn known_issue_symbol_of_expired_orders_counts_toward_symbols_max() {
-    let mut venue = Venue::create_default();
-    venue.books = Books::new(
-        BookConfiguration {
-            symbols_max: 1,
-            ..BookConfiguration::default()
-        },
-        Mode::Final,
-    );
-    venue.advance_time(0);
-    rest_expiring_orders(&mut venue, 0, 100);
-    venue.advance_time(1);
-    let order = NewOrder {
-        symbol: "B".parse().unwrap(),
-        ..create_order(0, Side::Buy, 1)
-    };
-    assert!(
-        venue.enter(4, order) != Err(TooManySymbols),
-        "known issue: expired orders fill symbols_max"
-    );
+fn firm_moves_no_band_by_trading_with_itself() {
+    let results = compare_versions(|venue| {
+        change_rules(
+            venue,
+            MarketOperation::SetDefaultSymbolRules(SymbolRules::STANDARD),
+        );
+        let operation = MarketOperation::SetReferencePrice {
+            symbol: "A".parse().unwrap(),
+            price: "100".parse().unwrap(),
+        };
+        change_rules(venue, operation);
+        let mut trade_within_firm = |id, price| {
+            _ = venue.enter(0, create_priced_order(id, Side::Sell, 100, price));
+            let result = venue.enter(2, create_priced_order(id, Side::Buy, 100, price));
+            venue.advance_time(300 * SECOND_US);
+            result
+        };
+        let trades = [(0, "110"), (1, "121"), (2, "9000"), (3, "9000")]
+            .map(|(id, price)| trade_within_firm(id, price));
+        let rival_order = create_priced_order(0, Side::Buy, 100, "9000");
+        (trades, venue.enter(4, rival_order))
+    });
+    let refusal = Err(PriceBand);
+    assert_eq!(results[0], ([Ok(100), Ok(100), refusal, Ok(100)], Ok(100)));
+    assert_eq!(results[1], ([Ok(100), refusal, refusal, refusal], refusal));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a day order trades after the venue has closed")]
-fn known_issue_day_order_survives_a_close_that_keeps_the_trading_date() {
-    let mut venue = Venue::create_default();
-    let get_status = |venue: &Venue| {
-        let status = venue.books.book.get_market_status().unwrap();
-        (status.is_open, status.trading_date)
-    };
-    set_hours(&mut venue, "14:00", "13:00");
-    venue.rest_sells(0, 1, TimeInForce::Day);
-    let (_, entry_date) = get_status(&venue);
-    set_hours(&mut venue, "09:00", "14:30");
-    assert_eq!(get_status(&venue), (false, entry_date));
+fn symbol_of_expired_orders_does_not_count_toward_symbols_max() {
+    for (order_count, expected) in [(100, Ok(0)), (1500, Err(RemovalInProgress))] {
+        let results = compare_versions(|venue| {
+            let configuration = BookConfiguration {
+                symbols_max: 1,
+                ..BookConfiguration::default()
+            };
+            venue.books = Books::new(configuration, Mode::Final);
+            venue.advance_time(0);
+            rest_expiring_orders(venue, 0, order_count);
+            venue.advance_time(1);
+            [("B", 0), ("B", 1), ("C", 2)].map(|(symbol, id)| {
+                let order = NewOrder {
+                    symbol: symbol.parse().unwrap(),
+                    ..create_order(id, Side::Buy, 1)
+                };
+                venue.enter(4, order)
+            })
+        });
+        let refusal = Err(TooManySymbols);
+        assert_eq!(results, [[refusal; 3], [expected, Ok(0), refusal]]);
+    }
+}
 
-    venue.set_time("2027-01-09T09:00:00Z");
-    let filled_quantity = venue.enter(4, create_order(0, Side::Buy, 1)).unwrap();
-    assert_eq!(
-        filled_quantity, 0,
-        "known issue: a day order trades after the venue has closed"
-    );
+#[test]
+fn day_order_expires_at_a_close_that_keeps_the_trading_date() {
+    let closings: [fn(&mut Venue); 2] = [
+        |venue| set_hours(venue, "09:00", "14:30"),
+        |venue| _ = venue.set_time("2027-01-08T13:30:00Z"),
+    ];
+    for close_venue in closings {
+        let filled_quantities = compare_versions(|venue| {
+            set_hours(venue, "14:00", "13:00");
+            let entry_date = venue.books.book.get_market_status().unwrap().trading_date;
+            venue.rest_sells(0, 3000, TimeInForce::Day);
+            venue.rest_sells(2, 1, TimeInForce::Gtd(entry_date));
+            close_venue(venue);
+            let status = venue.books.book.get_market_status().unwrap();
+            assert_eq!((status.is_open, status.trading_date), (false, entry_date));
+
+            venue.set_time("2027-01-09T09:00:00Z");
+            venue.rest_sells(8, 1, TimeInForce::Day);
+            venue.enter(4, create_order(0, Side::Buy, 9))
+        });
+        assert_eq!(filled_quantities, [Ok(9), Ok(2)]);
+    }
 }
 
 /// Returns a venue in which the process of session 0 has died just after it has begun to end its lease.

@@ -122,6 +122,20 @@ impl Venue {
         }
     }
 
+    /// Ends the orders of the client of `owner`, as a revocation does.
+    pub fn cancel_all_orders(&mut self, owner: u32) -> Events {
+        let context = Context {
+            rules_version: self.rules_version,
+            ..create_context(owner, None)
+        };
+        let (mut events, mut expected) = (Events::default(), Events::default());
+        self.books.book.cancel_all_orders(&context, &mut events);
+        let mut collect_event = |audience, kind| expected.0.push((audience, kind));
+        (self.books.reference).end_client_orders(context.client, &mut collect_event);
+        assert_eq!(events, expected);
+        events
+    }
+
     pub fn renew_lease(&mut self) {
         let operation = MarketOperation::RenewSessionLease {
             session: SessionId(0),
