@@ -379,9 +379,14 @@ impl Renewer {
                 self.submit_end(true)
             }
         });
-        _ = reply.send(async { pending?.await }.await);
+        let result = async { pending?.await }.await;
+        let has_canceled =
+            (result.as_ref()).is_ok_and(|response| response.get_book_result().is_ok());
+        _ = reply.send(result);
         wait_for_requests(session, end).await;
-        _ = async { self.finish_ending(true)?.await }.await;
+        // A needless second cancellation could reach the orders of a process that has resumed the session since.
+        let cancels_again = has_earlier_requests || !has_canceled;
+        _ = async { self.finish_ending(cancels_again)?.await }.await;
     }
 
     async fn run_renewals(self) {
