@@ -339,9 +339,9 @@ impl Client {
         self.unanswered_probe_count
     }
 
-    /// Returns whether envelopes have recently waited so long that copies of them would delay the next ones.
-    pub fn is_uplink_congested(&self) -> bool {
-        self.uplink.is_congested()
+    /// Returns the size from which copies of an envelope could delay the next ones, because the uplink may be slow.
+    pub fn get_copy_limit(&self) -> usize {
+        self.uplink.get_copy_limit()
     }
 
     /// Returns the number of unfinished requests.

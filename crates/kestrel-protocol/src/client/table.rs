@@ -32,6 +32,8 @@ pub(super) struct Draft {
     pub body: Vec<u8>,
     /// It takes no further request at this size, even if an envelope could hold more.
     pub body_bytes_max: usize,
+    /// The same, once it has a request that the backups must get too.
+    pub watched_bytes_max: usize,
     pub entries: Vec<Entry>,
     pub needs_receipt: bool,
     pub needs_watch: bool,
@@ -401,10 +403,14 @@ impl SessionTable {
         for request_count in 0..REQUESTS_PER_TURN {
             // A full envelope ends the turn. Otherwise a request that gets "retry later" stays first for ever,
             // ahead of the acknowledgements that would make room for it.
-            if draft.needs_receipt || draft.body.len() >= bytes_max {
+            let session = &self.sessions[index as usize];
+            let is_watched = draft.needs_watch || session.needs_watch;
+            if draft.needs_receipt
+                || draft.body.len() >= bytes_max
+                || (is_watched && draft.body.len() >= draft.watched_bytes_max)
+            {
                 return request_count > 0;
             }
-            let session = &self.sessions[index as usize];
             let cursor = session.cursor;
             if session.has_sendable_request(self.limits.session_window)
                 && !self.exceeds_cap(session, cursor)

@@ -115,6 +115,7 @@ impl Client {
         Draft {
             index: self.statistics.envelope_count + 1,
             body_bytes_max: self.uplink.get_bytes(),
+            watched_bytes_max: self.get_copy_limit() / self.cluster.get_replica_count(),
             body: Vec::with_capacity(request_count * REQUEST_BYTES_TYPICAL),
             entries: Vec::with_capacity(request_count),
             ..Draft::default()
@@ -220,7 +221,8 @@ impl Client {
         let mut live = self
             .flight
             .iter_live_after(copied_index)
-            .filter(|_| self.unanswered_probe_count == 0);
+            .filter(|_| self.unanswered_probe_count == 0)
+            .filter(|(_, sent)| sent.submission.envelope.get_size() < self.get_copy_limit());
         let (index, sent) = live.find(|(index, sent)| {
             sent.sent_at >= self.suspicious_until || is_recent(*index, sent)
         })?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 const QUEUEING_DELAY_MAX: Duration = Duration::from_secs(1);
 const DECREASE_DIVISOR: usize = 8;
 const WINDOW_BYTES_MIN: usize = 4096;
-/// With a watched copy for six backups, it takes under 5 s at 200 kbit/s.
+/// It takes under a second at 200 kbit/s.
 const INITIAL_WINDOW_BYTES: usize = 16 << 10;
 
 pub(super) struct UplinkWindow {
@@ -17,8 +17,8 @@ pub(super) struct UplinkWindow {
     bytes_max: usize,
     /// The start of the current period of [`QUEUEING_DELAY_MAX`], and the bytes that have completed in it without delay.
     period: (Duration, usize),
-    /// A view has ended behind a long queue, and no large envelope has shown a fast uplink since.
-    has_overflowed: bool,
+    /// Since the last loss, a large envelope has completed at the rate of [`Self::get_fast_bytes`].
+    is_fast: bool,
 }
 
 impl UplinkWindow {
@@ -26,7 +26,7 @@ impl UplinkWindow {
         Self {
             bytes: INITIAL_WINDOW_BYTES,
             period: (Duration::ZERO, 0),
-            has_overflowed: false,
+            is_fast: false,
             bytes_max,
         }
     }
@@ -35,8 +35,18 @@ impl UplinkWindow {
         self.bytes
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.has_overflowed && self.bytes <= self.bytes_max / DECREASE_DIVISOR
+    /// Returns the bytes per [`QUEUEING_DELAY_MAX`] above which the uplink has room for copies.
+    fn get_fast_bytes(&self) -> usize {
+        self.bytes_max / DECREASE_DIVISOR
+    }
+
+    /// Returns the size below which an envelope may be copied to the backups. A backlog makes larger envelopes.
+    pub fn get_copy_limit(&self) -> usize {
+        if self.is_fast || self.bytes > self.get_fast_bytes() {
+            usize::MAX
+        } else {
+            WINDOW_BYTES_MIN
+        }
     }
 
     /// Handles the loss of `lost_bytes` in flight, the oldest of which were sent `age` ago.
@@ -44,7 +54,7 @@ impl UplinkWindow {
         if age > QUEUEING_DELAY_MAX {
             self.bytes = WINDOW_BYTES_MIN.max(self.bytes.min(lost_bytes) / DECREASE_DIVISOR);
             self.period.1 = 0;
-            self.has_overflowed = true;
+            self.is_fast = false;
         }
     }
 
@@ -52,9 +62,9 @@ impl UplinkWindow {
         if now > self.period.0 + QUEUEING_DELAY_MAX {
             self.period = (now, 0);
         }
-        let is_fast = QUEUEING_DELAY_MAX * envelope_bytes as u32
-            > latency * (self.bytes_max / DECREASE_DIVISOR) as u32;
-        self.has_overflowed &= !(is_fast && envelope_bytes >= WINDOW_BYTES_MIN);
+        let is_fast =
+            QUEUEING_DELAY_MAX * envelope_bytes as u32 > latency * self.get_fast_bytes() as u32;
+        self.is_fast |= is_fast && envelope_bytes >= WINDOW_BYTES_MIN;
         if latency <= QUEUEING_DELAY_MAX {
             self.period.1 += envelope_bytes;
             self.bytes = self.bytes.max(WINDOW_BYTES_MIN + self.period.1);

@@ -465,3 +465,34 @@ fn first_burst_fits_one_view_of_a_slow_uplink() {
         assert!(sent_bytes <= VIEW_BYTES, "{sent_bytes} bytes");
     }
 }
+
+#[test]
+fn copies_take_little_of_a_slow_uplink() {
+    const BYTES_PER_SECOND: u32 = 25_000;
+    let mut harness = Harness::start();
+    let mut queue = std::collections::VecDeque::new();
+    let (mut idle_time, mut sent_bytes, mut primary_bytes) = (harness.now, 0, 0);
+    harness.submit(4000);
+
+    while harness.client.get_backlog() > 0 {
+        harness.advance(10 * MILLISECOND);
+        for (recipients, envelope) in std::mem::take(&mut harness.output.submissions) {
+            let byte_count = recipients.get_count() * envelope.get_size();
+            idle_time = idle_time.max(harness.now)
+                + 1000 * MILLISECOND * byte_count as u32 / BYTES_PER_SECOND;
+            sent_bytes += byte_count;
+            if recipients.contains(kestrel_protocol::ids::ReplicaId(1)) {
+                primary_bytes += envelope.get_size();
+                queue.push_back((idle_time, envelope));
+            }
+        }
+        while let Some((_, envelope)) = queue.pop_front_if(|(time, _)| *time <= harness.now) {
+            harness.complete(vec![envelope]);
+        }
+    }
+
+    assert!(
+        sent_bytes < 2 * primary_bytes,
+        "{sent_bytes} bytes for {primary_bytes}"
+    );
+}
