@@ -16,4 +16,5 @@ fetched, and fences the replicas that signed it and have forgotten it (R2).
 complete histories.
 
 **Cost and limits.** After a salvage, the cluster resumes only once all firms have started, unless `--ignore-peers` was given.
-`data recover` itself still accepts the old file in this case, and the firms then have to repeat the salvage.
+`data recover` itself still accepts the old file in this case, and the firms then have to repeat the salvage. See
+`known_issue_old_salvage_file_passes_if_the_progress_time_is_as_old`.

@@ -567,3 +567,18 @@ fn old_batches_of_a_large_backup_do_not_displace_the_later_history() {
         (get_point(BATCH_COUNT), Vec::new())
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an old salvage file passes")]
+fn known_issue_old_salvage_file_passes_if_the_progress_time_is_as_old() {
+    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
+    for (id, time) in (0..).zip([NOW, NOW, NOW, REHEARSAL_TIME]) {
+        write_salvage_file(&directory, id, &disk, &[], time);
+    }
+    let report = plan_recovery(&create_store(&disk, 2), &directory, Some(REHEARSAL_TIME)).report;
+    assert_eq!(
+        report.missing_replicas,
+        [ReplicaId(3)],
+        "known issue: an old salvage file passes"
+    );
+}
