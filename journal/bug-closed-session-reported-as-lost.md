@@ -12,4 +12,6 @@ of a surviving one. Any other missing session since the previous recovery was cl
 **Test.** `session_that_was_closed_before_a_recovery_is_reported_as_closed`.
 
 **Limit.** A process that sends nothing across two recoveries and 256 later closings of its key gets `HistoryLost`, which asks for a
-reconciliation. An exact answer needs a record of every closed session.
+reconciliation. A record of every closed session would be exact, but has no bound.
+Keeping the surviving sessions of all 64 recoveries would be exact too, at up to 64 times the memory, and was not built
+(`known_issue_session_that_was_closed_long_before_two_recoveries_is_reported_as_lost`).

@@ -111,7 +111,7 @@ impl<'de> Visitor<'de> for KeyVisitor {
     }
 }
 
-/// It reads single bytes, because the codec's `u64` also accepts encodings over [`ENCODED_BYTES_MAX`].
+/// It reads single bytes, because the codec's `u64` also accepts encodings over five bytes.
 impl<'de> Deserialize<'de> for SessionKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_tuple(ENCODED_BYTES_MAX, KeyVisitor)

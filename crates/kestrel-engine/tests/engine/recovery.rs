@@ -209,3 +209,33 @@ fn recoveries_skip_whole_strides_of_epochs_and_closing_lowers_none() {
     fixture.assert_outcome(close, Outcome::Closed);
     assert_eq!(read_current_epoch(&mut fixture), epoch);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a closed session is reported as lost")]
+fn known_issue_session_that_was_closed_long_before_two_recoveries_is_reported_as_lost() {
+    let mut fixture = Fixture::new(Limits::default());
+    let close = create_request(0, Action::Close);
+    fixture.assert_outcome(close, Outcome::Closed);
+    for epoch in 2..2 + kestrel_engine::RECENT_CLOSINGS_MAX as u32 {
+        let open = create_open_request(1, epoch, 0);
+        fixture.execute_requests(
+            CLIENT,
+            &[
+                open,
+                Request {
+                    action: Action::Close,
+                    ..open
+                },
+            ],
+        );
+    }
+    for _ in 0..2 {
+        execute_empty_batch(&mut fixture, BatchKind::Recovery(RulesVersion::CURRENT));
+    }
+
+    assert_ne!(
+        fixture.execute_requests(CLIENT, &[close]),
+        [Outcome::Refused(SessionError::HistoryLost)],
+        "known issue: a closed session is reported as lost"
+    );
+}
