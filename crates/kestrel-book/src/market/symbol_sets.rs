@@ -8,7 +8,7 @@ use super::MarketChange;
 use crate::Symbol;
 use crate::book::Book;
 
-/// The symbols in each [`SymbolSet`]. A full set takes no further one.
+/// The symbols in each `SymbolSet`. A full set takes no further one.
 pub const REMEMBERED_SYMBOLS_MAX: usize = 65_536;
 
 #[derive(Clone, Copy)]
