@@ -14,6 +14,7 @@ use kestrel_book::{
 };
 use kestrel_client::{Command, Cursor, RequestOptions};
 use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
 use super::control::{ControlSession, RecoveryContext, SessionOpener, is_lasting_refusal};
@@ -64,6 +65,8 @@ struct SubmitPosition {
     submitted_key: Option<u64>,
     /// The submitted page of a mass cancel. Later requests must not overtake its further pages.
     running_page: Option<(u64, Operation, ClientTag)>,
+    /// The cluster has refused `running_page`, which is still pending.
+    is_page_refused: bool,
     /// Whether the latest operation on the lease has armed it.
     is_armed: Option<bool>,
 }
@@ -125,6 +128,20 @@ impl Channel {
     /// Has the lease armed again before the next request, if the trader is still connected.
     pub fn handle_lease_lapse(&mut self) {
         self.submit_position.is_armed.take_if(|is_armed| *is_armed);
+    }
+
+    /// Handles the refusal of request `key` at a limit.
+    pub fn handle_refusal(&mut self, store: &mut SessionStore, key: u64, limit: ReachedLimit) {
+        self.submit_position.is_page_refused |= Some(key) == self.index.required_mass_cancel_key;
+        self.get_orders(store)
+            .reject_unexecuted_request(key, BusinessRejection::OverLimit(limit));
+    }
+
+    /// Has a refused mass cancel of the gateway itself submitted again. Returns whether there is one.
+    pub fn repeat_refused_page(&mut self) -> bool {
+        let position = &mut self.submit_position;
+        let is_refused = std::mem::take(&mut position.is_page_refused);
+        position.running_page.take_if(|_| is_refused).is_some()
     }
 
     pub fn is_listing(&self) -> bool {

@@ -46,6 +46,7 @@ impl SessionOrders<'_> {
             expiry: None,
         };
         self.put_request(id, &request);
+        self.index.required_mass_cancel_key = Some(id);
     }
 
     /// Keeps a mass cancel pending, or makes it pending again after a lost log, with its next page.
@@ -93,6 +94,7 @@ impl SessionOrders<'_> {
     pub(super) fn end_mass_cancel_before(&mut self, position: Position) {
         let running = &mut self.store.counters.running_mass_cancel;
         if let Some(running) = running.take_if(|running| running.page_position < position)
+            && Some(running.request_key) != self.index.required_mass_cancel_key
             && let Some(request) = self.take_request(running.request_key)
         {
             self.retire_name(NameHash::from_tag(&request.tag), Retirement::Answered, None);

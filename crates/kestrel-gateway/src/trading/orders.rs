@@ -163,6 +163,9 @@ pub struct OrderIndex {
     account_changes: BTreeMap<(ClientOrderId, u64), usize>,
     /// The key of the latest mass cancel that the gateway itself has requested, or 0.
     pub own_mass_cancel_key: u64,
+    /// The key of the latest one that this term has requested. No later request is submitted while it is pending, so it
+    /// is repeated instead of being rejected or abandoned.
+    pub required_mass_cancel_key: Option<u64>,
     /// The open orders with `is_untagged`.
     pub untagged_ids: BTreeSet<ClientOrderId>,
     /// For each order, the key of its latest request whose result was left to the event stream.

@@ -193,8 +193,10 @@ impl SessionOrders<'_> {
             self.store.counters.irreplaceable_end_index = self.store.counters.next_message_index;
 
             let requests: Vec<_> = self.store.iter_rows::<PendingRequest>(..).collect();
-            for (_, request) in requests {
-                self.abandon_request(&request);
+            for (key, request) in requests {
+                if Some(key) != self.index.required_mass_cancel_key {
+                    self.abandon_request(&request);
+                }
             }
         }
 

@@ -73,6 +73,9 @@ impl SessionOrders<'_> {
 
     /// Answers the pending request `key`, which the cluster has refused without executing it, or its next page.
     pub fn reject_unexecuted_request(&mut self, key: u64, mut rejection: BusinessRejection) {
+        if Some(key) == self.index.required_mass_cancel_key {
+            return;
+        }
         let Some(request) = self.take_request(key) else {
             return;
         };

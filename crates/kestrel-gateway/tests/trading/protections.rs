@@ -8,7 +8,7 @@ use kestrel_protocol::state_machine::Authority;
 
 use crate::cluster::Pace;
 use crate::recovery::{BUY, restart_gateway};
-use crate::world::{ALPHA, BETA, World, get_session_id};
+use crate::world::{ALPHA, BETA, CLIENT, World, get_session_id};
 
 /// The book's shortest lease is 7 s.
 const LAPSE_DURATION: Duration = Duration::from_secs(9);
@@ -56,6 +56,44 @@ fn disconnect_cancels_the_resting_and_pending_orders_and_none_of_the_next_connec
     world.disconnect(ALPHA);
     world.disconnect(BETA);
     expect_order_count(&mut world, 1);
+}
+
+#[test]
+fn disconnect_that_is_refused_or_misses_events_cancels_although_the_trader_has_returned() {
+    let faults: [fn(&mut World); 3] = [
+        |world| _ = (world.get_cluster().refusal_counts).insert(get_session_id(ALPHA), 3),
+        |world| {
+            let mut cluster = world.get_cluster();
+            cluster.take_session(CLIENT, get_session_id(ALPHA));
+            cluster.refused_sessions.insert(get_session_id(ALPHA));
+        },
+        |world| {
+            world.get_cluster().pace.event_percent = 0;
+            world
+                .get_cluster()
+                .take_session(CLIENT, get_session_id(ALPHA));
+            world.enter_other_order(Side::Buy, 1, 11);
+            world.enter_other_order(Side::Sell, 1, 11);
+            let mut cluster = world.get_cluster();
+            cluster.first_event_index = cluster.get_events().len();
+            cluster.pace = Pace::IMMEDIATE;
+        },
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let mut world = start_with_cancel_on_disconnect();
+        world.get_cluster().delayed_session = Some(get_session_id(ALPHA));
+        world.log_on(ALPHA, false);
+        inject_fault(&mut world);
+        world.get_cluster().delayed_session = None;
+        world.settle();
+        world.get_cluster().refused_sessions.clear();
+        world.run_for(2 * LAPSE_DURATION);
+        assert_eq!(world.get_cluster().get_order_count(), 1, "fault {index}");
+
+        world.send_message(&format!("D 11=next|{BUY}|38=1"));
+        world.run_for(LAPSE_DURATION);
+        assert_eq!(world.get_cluster().get_order_count(), 2, "fault {index}");
+    }
 }
 
 #[test]

@@ -27,6 +27,22 @@ fn stop_before_a_fill() -> World {
 }
 
 #[test]
+fn key_change_that_is_refused_at_a_limit_fails_and_can_be_repeated() {
+    let mut world = stop_before_a_fill();
+    let session = crate::world::get_session_id(ALPHA);
+    world.get_cluster().refusal_counts.insert(session, 1);
+    assert!(matches!(
+        world.start_gateway(0),
+        Err(GatewayError::Session { .. })
+    ));
+
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.expect_message("150=F|11=a|14=60");
+    world.expect_message("150=4|11=a|14=60|151=0");
+}
+
+#[test]
 fn successor_reports_the_last_fills_once_the_old_orders_are_canceled() {
     let mut world = stop_before_a_fill();
     world.get_cluster().revoke_client(CLIENT);

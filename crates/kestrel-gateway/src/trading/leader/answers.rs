@@ -11,15 +11,14 @@ use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
 use super::{Leader, RENEWAL_INTERVAL};
-use crate::application::BusinessRejection;
 use crate::encoded::Answer;
 use crate::encoded::decode_event;
 use crate::link::{ClusterLink, LinkEvent};
 use crate::store::Table;
+use crate::trading::channel::Channel;
 use crate::trading::control::get_marker_session;
 use crate::trading::election::{CONTROL_SESSION, is_marker_of_later_term};
 use crate::trading::note::SessionNote;
-use crate::trading::orders::SessionOrders;
 use crate::trading::stream::HistoryLost;
 use crate::trading::updates::get_event_session;
 use crate::trading::venue::Venue;
@@ -67,7 +66,8 @@ impl Leader {
                 let channel = &self.channels[&session];
                 let refusal =
                     channel.describe_expiry(channel.in_flight_keys[0].unwrap_or_default());
-                if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
+                if let Some((channel, key)) = self.take_unexecuted_request(session) {
+                    let mut orders = channel.get_orders(store.change_session(session));
                     orders.reject_stale_request(key, refusal, term_position, link.get_wall_time());
                 }
             }
@@ -143,8 +143,8 @@ impl Leader {
         tracing::warn!(%session, %limit, "the cluster has refused a request");
         if session == CONTROL_SESSION {
             self.control.handle_refusal(now);
-        } else if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
-            orders.reject_unexecuted_request(key, BusinessRejection::OverLimit(limit));
+        } else if let Some((channel, key)) = self.take_unexecuted_request(session) {
+            channel.handle_refusal(store.change_session(session), key, limit);
         }
     }
 
@@ -396,17 +396,13 @@ impl Leader {
 
     /// Returns the key of the session's oldest request in flight. The request is not sent again, because it would then
     /// follow later requests, such as its own cancel.
-    fn take_unexecuted_request<'a>(
-        &'a mut self,
-        session: SessionId,
-        store: &'a mut Store,
-    ) -> Option<(SessionOrders<'a>, u64)> {
+    fn take_unexecuted_request(&mut self, session: SessionId) -> Option<(&mut Channel, u64)> {
         self.in_flight_count -= 1;
         let channel = self
             .change_channel(session)
             .expect("it has sent the request");
         let key = channel.in_flight_keys.pop_front().flatten()?;
-        Some((channel.get_orders(store.change_session(session)), key))
+        Some((channel, key))
     }
 
     fn handle_stream_events(

@@ -310,6 +310,8 @@ impl Leader {
                     channel.write_note_if_due(session, &mut recovery, true, now);
                     channel.maintain_name(session, recovery.control, self.term);
                     channel.extend_lease(id, recovery.control);
+                    self.active_channels
+                        .extend(channel.repeat_refused_page().then_some(id));
                 }
             }
 
