@@ -1,4 +1,4 @@
-# Duplicate answers prolong a view change over a slow link (partly fixed)
+# Duplicate answers prolong a view change over a slow link
 
 **Found by.** A model that checked the fixes of the consensus.
 
@@ -11,9 +11,12 @@ backlog grew to 27 MB, which closed its link.
 **Fix.** A peer is asked again only once it has answered, or a heartbeat shows that it had the request. That bounds the backlog to
 one answer per peer.
 
-**Test.** `peer_is_not_asked_again_while_its_answer_waits_in_a_slow_link`, and
-`known_issue_every_peer_sends_the_same_batches_over_a_slow_link` for the rest.
+Every peer still sent the same batches, so a replica also measures its own link: while an answer is in transit, it asks nobody else for twice the
+time that the answers or heartbeats of `f + 1` peers take. Liars alone cannot raise that time, and each can use it once per round, for at most 6 s.
 
-**Other attempts and limits.** The view change has not become measurably faster, because every peer still sends the same batches:
-10 MiB took 70 s at 10 Mbit/s, and 7 MiB over 150 s at 4 Mbit/s. A shorter silence timeout for peers that had been asked did not
-even bound the backlog.
+**Test.** `peer_is_not_asked_again_while_its_answer_waits_in_a_slow_link`, and
+`slow_link_carries_one_answer_at_a_time`. On real processes, with two replicas down and a third 6 MiB behind at 10 Mbit/s, the next
+answer took 6.2 s with the second rule and 64.9 s without it (one run each).
+
+**Other attempts.** The first rule alone made the view change no faster. A shorter silence timeout for peers that had been asked did not even bound the
+backlog. Without the heartbeats' round trips, the first `f + 1` fetches of each catch-up still went out together.

@@ -165,12 +165,6 @@ fn peer_is_not_asked_again_while_its_answer_waits_in_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow link carries duplicate answers")]
-fn known_issue_every_peer_sends_the_same_batches_over_a_slow_link() {
-    check_waiting_answers(|answer_count, _| {
-        assert_eq!(
-            answer_count, 1,
-            "known issue: a slow link carries duplicate answers"
-        )
-    });
+fn slow_link_carries_one_answer_at_a_time() {
+    check_waiting_answers(|answer_count, _| assert_eq!(answer_count, 1));
 }

@@ -22,6 +22,9 @@ const TRANSFER_TIMEOUT_FACTOR: u32 = 4;
 /// further fetch would otherwise add a duplicate answer to the backlog.
 const DOUBLING_COUNT_MAX: u32 = 3;
 
+/// The longest that an answer in transit postpones the next fetch. A full one takes 4.2 s at 4 Mbit/s.
+const TRANSIT_DURATION_MAX: Duration = Duration::from_secs(6);
+
 /// The rest of the node's state that decides what is worth fetching.
 pub(super) struct FetchConditions {
     pub silence_timeout: Duration,
@@ -52,6 +55,10 @@ pub(super) struct Fetcher {
     unanswered_counts: [u8; REPLICA_COUNT_MAX],
     /// When each peer was last asked, unless it has answered since.
     asked_times: [Option<Duration>; REPLICA_COUNT_MAX],
+    /// How long each peer's latest answer took. It is forgotten [`TRANSIT_DURATION_MAX`] after `answered_at`.
+    answer_durations: [Duration; REPLICA_COUNT_MAX],
+    /// When the latest answer of any peer arrived.
+    answered_at: Duration,
     /// Set by a state transfer, and extended while runs keep arriving. Transferring each newer checkpoint in turn
     /// would never end if a transfer takes longer than the checkpoint interval.
     prefers_log_until: Duration,
@@ -118,6 +125,31 @@ impl Fetcher {
         peer.heartbeat.echo_us.map(Duration::from_micros) < self.asked_times[id.to_index()]
     }
 
+    /// Returns whether an answer is in transit for less than twice the time that `f + 1` peers' answers or heartbeats take.
+    /// This replica's own link is then the bottleneck, which another peer's copy of the same batches would only share.
+    fn is_downlink_busy(&self, observation: Observation<'_>, conditions: &FetchConditions) -> bool {
+        let Observation { now, peers, .. } = observation;
+        let compute_transit_time = |(id, peer): (ReplicaId, &Peer)| {
+            // An answer from the archive can follow the heartbeat that echoes its request, and delays the later ones.
+            let is_in_transit = self.is_answer_in_transit(id, peer)
+                || !peer.is_reachable(now, conditions.silence_timeout);
+            let asked_at = self.asked_times[id.to_index()]?;
+            (peer.is_connected && is_in_transit).then(|| now - asked_at)
+        };
+        let mut durations: PerReplica<_> = (peers.iter_others())
+            .map(|entry| {
+                let transit_time = compute_transit_time(entry).unwrap_or_default();
+                transit_time
+                    .max(self.answer_durations[entry.0.to_index()])
+                    .max(entry.1.latest_round_trip)
+            })
+            .collect();
+        durations.sort_unstable_by(|left, right| right.cmp(left));
+        let timeout = TRANSIT_DURATION_MAX.min(2 * durations[conditions.fault_limit as usize]);
+        let mut transit_times = peers.iter_others().filter_map(compute_transit_time);
+        transit_times.any(|transit_time| transit_time < timeout)
+    }
+
     pub fn poll(
         &mut self,
         observation: Observation<'_>,
@@ -167,6 +199,14 @@ impl Fetcher {
             return;
         }
 
+        if now > self.answered_at + TRANSIT_DURATION_MAX {
+            self.answer_durations = Default::default();
+        }
+        if self.is_downlink_busy(observation, conditions) {
+            self.fetch_at = Some(now + timing.fetch_timeout);
+            return;
+        }
+
         self.timeout_count = (self.timeout_count + u32::from(self.is_outstanding))
             .min(conditions.fault_limit + DOUBLING_COUNT_MAX);
         let timeout_factor = if conditions.is_transferring {
@@ -196,8 +236,11 @@ impl Fetcher {
     }
 
     /// Accepts a `History` or a `CheckpointOffer` only as the answer to a fetch.
-    pub fn admit_answer(&mut self, sender: ReplicaId) -> Result<(), Rejection> {
-        self.asked_times[sender.to_index()] = None;
+    pub fn admit_answer(&mut self, sender: ReplicaId, now: Duration) -> Result<(), Rejection> {
+        if let Some(asked_at) = self.asked_times[sender.to_index()].take() {
+            self.answer_durations[sender.to_index()] = now - asked_at;
+            self.answered_at = now;
+        }
         let unanswered_count = &mut self.unanswered_counts[sender.to_index()];
         *unanswered_count = unanswered_count
             .checked_sub(1)

@@ -327,7 +327,8 @@ impl Node {
         sender: ReplicaId,
         progress: Progress,
     ) -> Result<(), Rejection> {
-        self.fetcher.admit_answer(sender)?;
+        self.fetcher
+            .admit_answer(sender, self.outbox.now.monotonic)?;
         self.check_progress_configuration(&progress)?;
         self.startup.check_own_messages(
             &LatestMessages::default(),

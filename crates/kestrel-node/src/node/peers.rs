@@ -35,6 +35,8 @@ pub(super) struct Peer {
     pub previous_heartbeat: Heartbeat,
     pub latest: LatestMessages,
     round_trip: Duration,
+    /// The latest sample, which is neither smoothed nor limited.
+    pub latest_round_trip: Duration,
     /// One bit per probe, set if the vote was late or wrong.
     late_votes: u32,
     request_budget: TokenBucket,
@@ -176,6 +178,7 @@ impl Peers {
         let Some(sample) = echo.and_then(|echo| now.monotonic.checked_sub(echo)) else {
             return;
         };
+        peer.latest_round_trip = sample;
         let sample = sample
             .min(2 * peer.round_trip + ROUND_TRIP_STEP_MAX)
             .min(ROUND_TRIP_MAX);
