@@ -8,6 +8,7 @@
 each new primary. From about 2 s, the view change also outlasted the term.
 
 **Fix.** A primary is not skipped for a sync that takes less than twice as long as a quorum's. A term lasts at least 16 of a
-quorum's syncs.
+quorum's syncs. That first let a primary order for longer than the promised 9 s, so a view now also ends 9 s after it has started: the syncs extend
+only the view change. A request that is in flight at the end completes from the durable votes, or by its retry.
 
-**Test.** `requests_complete_although_every_sync_counts_as_hung`.
+**Test.** `requests_complete_although_every_sync_counts_as_hung`, and `primary_orders_for_at_most_9_seconds_however_slow_the_disks_are`.

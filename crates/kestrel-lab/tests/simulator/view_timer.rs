@@ -1,6 +1,11 @@
 //! The view timer grows as far as slow disks need, and an outage does not leave it longer than that (rule V1).
 
-use kestrel_lab::simulator::{Endpoint, MessageKind, World};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use kestrel_lab::simulator::{Endpoint, MessageKind, Payload, Verdict, World};
+use kestrel_protocol::message::peer::PeerMessage;
 
 use crate::support::*;
 
@@ -72,6 +77,50 @@ fn requests_complete_although_every_sync_counts_as_hung() {
             assert!(world.run_until(to_duration(30 * sync_ms), |world| {
                 world.get_completion(request).is_some()
             })?);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn primary_orders_for_at_most_9_seconds_however_slow_the_disks_are() {
+    for sync_ms in [900, 3000, 12_000] {
+        run_scenario(|world| {
+            // The first and the last timestamp that each view has proposed.
+            let spans = Rc::new(RefCell::new(BTreeMap::new()));
+            let observed_spans = Rc::clone(&spans);
+            world.set_interceptor(move |packet| {
+                if let Payload::Peer(PeerMessage::Proposal(proposal)) = &packet.payload {
+                    let time_us = proposal.batch.timestamp.0;
+                    let mut spans = observed_spans.borrow_mut();
+                    if !proposal.batch.envelopes.is_empty() {
+                        spans
+                            .entry(proposal.header.body.view)
+                            .or_insert((time_us, time_us))
+                            .1 = time_us;
+                    }
+                }
+                Verdict::Deliver
+            });
+            for node in 0..world.get_node_count() {
+                world.set_extra_sync_delay(node, to_duration(sync_ms));
+            }
+
+            let first_view = world.get_view();
+            while world.get_view().0 < first_view.0 + 3 {
+                let request = world.submit_request(0);
+                let is_complete = |world: &World| world.get_completion(request).is_some();
+                assert!(
+                    world.run_until(to_duration(30 * sync_ms), is_complete)?,
+                    "syncs of {sync_ms} ms"
+                );
+            }
+            for (view, (first_us, last_us)) in spans.borrow().iter() {
+                assert!(
+                    last_us - first_us <= 9_000_000,
+                    "view {view} with syncs of {sync_ms} ms"
+                );
+            }
             Ok(())
         });
     }

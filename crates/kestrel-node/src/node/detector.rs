@@ -226,14 +226,19 @@ impl FailureDetector {
         self.find_suspicion(observation)
     }
 
-    /// Returns the length of a term. At least half of it remains after a view change, however slow a quorum's disks are.
-    fn get_term(&self) -> Duration {
-        (self.timing.rotation_interval).max(2 * VIEW_CHANGE_SYNC_COUNT * self.quorum_sync_duration)
+    /// Returns the view's age at which its term ends, and how much longer the backups wait. Slow disks extend the view
+    /// change, but never the time in which the primary orders.
+    fn get_term(&self, consensus: &Consensus) -> (Duration, Duration) {
+        let interval = self.timing.rotation_interval;
+        let term = interval.max(2 * VIEW_CHANGE_SYNC_COUNT * self.quorum_sync_duration);
+        let term =
+            (consensus.get_activation_delay()).map_or(term, |delay| term.min(delay + interval));
+        (term, interval / ROTATION_SLACK_DIVISOR)
     }
 
     fn find_suspicion(&self, observation: Observation<'_>) -> Option<Suspicion> {
         let consensus = observation.consensus;
-        let term = self.get_term();
+        let (term, slack) = self.get_term(consensus);
         let stall_duration = self.get_stall_duration(observation.now);
         let progress_timeout = self.get_progress_timeout(observation.peers);
         if consensus.is_primary() {
@@ -242,7 +247,7 @@ impl FailureDetector {
             if consensus.is_in_start_view() || (consensus.is_active() && is_term_over) {
                 return Some(Suspicion::Rotation);
             }
-        } else if observation.get_view_age() >= term + term / ROTATION_SLACK_DIVISOR
+        } else if observation.get_view_age() >= term + slack
             && (consensus.is_active() || observation.get_view_age() >= progress_timeout)
         {
             return Some(Suspicion::Rotation);

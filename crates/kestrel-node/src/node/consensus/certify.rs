@@ -159,6 +159,7 @@ impl Consensus {
         }
         if !was_active {
             self.current.activation_sequence = statement.point.sequence;
+            self.current.activated_at = Some(outbox.now.monotonic);
             outbox.report_event(Event::Activated(statement.view));
             self.notices.push_back(Notice::Activated);
         }

@@ -104,6 +104,7 @@ struct ViewState {
     has_refused_clock_check: bool,
     /// The sequence of the certificate with which this process became active in the view.
     activation_sequence: Sequence,
+    activated_at: Option<Duration>,
     suspicion: Option<Suspicion>,
     suspected_at: Duration,
     proposals: BTreeMap<Sequence, proposal::ReceivedProposal>,
@@ -336,6 +337,11 @@ impl Consensus {
 
     pub fn get_view_start(&self) -> Duration {
         self.current.entered_at
+    }
+
+    /// Returns the time from the entry into the view until this process became active in it.
+    pub fn get_activation_delay(&self) -> Option<Duration> {
+        Some(self.current.activated_at? - self.current.entered_at)
     }
 
     /// Returns whether the view has yet to start, or has batches that are not final.
