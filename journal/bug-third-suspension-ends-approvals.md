@@ -10,5 +10,8 @@
 
 **Test.** `suspension_that_would_leave_no_quorum_of_firm_keys_is_refused`.
 
-**Cost.** It needs rules version 4. A cluster that already has three suspended firms is not repaired: that would take a change
-without a quorum.
+**A cluster that already has three suspended firms.** The approvals of all four remaining firms reinstate a suspended firm's key, or replace it. They
+include correct firms, and any other change still needs five. The test is
+`all_remaining_firms_restore_a_quorum_after_too_many_earlier_suspensions`.
+
+**Cost.** It needs rules version 4. In that state one unwilling firm blocks the repair, and the command still counts toward five.

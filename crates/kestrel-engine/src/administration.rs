@@ -308,9 +308,11 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
         }
 
         let firms = approvals.list_firms(&digest, now);
-        if firms.len() < self.cluster.get_quorum_size() {
+        if firms.len() < self.cluster.get_quorum_size() && !self.restores_quorum(withdrawal, &firms)
+        {
             return Ok(Some(AdminResult::Pending { round, firms }));
         }
+        let approvals = &mut self.state.approvals;
         approvals.end_round(digest, self.undo);
 
         let rules_version = self.state.configuration.rules_version;

@@ -2,7 +2,7 @@
 
 use super::clients::ClientIndex;
 use super::execution::BatchExecution;
-use super::{AdminError, AdminResult};
+use super::{AdminError, AdminOperation, AdminResult, QuorumChange};
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
@@ -50,6 +50,35 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             return Err(AdminError::TooFewFirms);
         }
         Ok(())
+    }
+
+    /// Returns whether the change of `withdrawal` gives a suspended firm an active key, and `approving_firms` include every
+    /// firm that has one. The rules before version 4 could leave only `2f` of those, which are no quorum but exceed the liars.
+    pub(super) fn restores_quorum(
+        &self,
+        withdrawal: AdminOperation<'_>,
+        approving_firms: &[ReplicaId],
+    ) -> bool {
+        let AdminOperation::WithdrawChange(change) = withdrawal else {
+            return false;
+        };
+        let configuration = &self.state.configuration;
+        let activates_key = |candidate: ReplicaId| match change {
+            QuorumChange::Reinstate(client) => client == ClientId::from_firm(candidate),
+            QuorumChange::SetMember { firm, member_entry } => {
+                let current = configuration.firms[candidate.to_index()].member_entry;
+                firm == candidate && member_entry.member.firm_key != current.member.firm_key
+            }
+            _ => false,
+        };
+        let (suspended_firms, active_firms): (Vec<_>, Vec<_>) =
+            (self.cluster.iter_replicas()).partition(|firm| self.is_firm_suspended(*firm));
+        configuration.rules_version >= RulesVersion::V4
+            && suspended_firms.into_iter().any(activates_key)
+            && active_firms.len() > self.cluster.get_fault_limit()
+            && active_firms
+                .iter()
+                .all(|firm| approving_firms.contains(firm))
     }
 
     pub(super) fn suspend_firm(&mut self, firm: ReplicaId) {

@@ -478,30 +478,40 @@ fn suspension_that_would_leave_no_quorum_of_firm_keys_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no quorum of firm keys remains")]
-fn known_issue_cluster_with_too_many_earlier_suspensions_approves_nothing() {
-    let mut fixture = Fixture::create(
-        create_cluster(Limits::default()),
-        BatchKind::Requests(RulesVersion::V3),
-    );
-    for firm in [0, 1].map(ReplicaId) {
-        assert_eq!(
-            approve_as_quorum(&mut fixture, QuorumChange::SuspendFirm(firm), None),
-            AdminResult::Applied
+fn all_remaining_firms_restore_a_quorum_after_too_many_earlier_suspensions() {
+    let set_quota = QuorumChange::SetQuota {
+        firm: ReplicaId(2),
+        resource: Resource::Sessions,
+        value: 1234,
+    };
+    let firm_key = create_cluster(Limits::default()).genesis.members[1].firm_key;
+    for restoration in [
+        QuorumChange::Reinstate(get_firm_client(1)),
+        create_change(1, create_usable_key(1), create_usable_key(2)),
+    ] {
+        let mut fixture = Fixture::create(
+            create_cluster(Limits::default()),
+            BatchKind::Requests(RulesVersion::V3),
         );
+        let is_applied_by = |fixture: &mut Fixture, change| {
+            [2, 3].map(|firm| approve_as_firm(fixture, firm, change) == AdminResult::Applied)
+        };
+        for firm in [0, 1].map(ReplicaId) {
+            assert_eq!(
+                approve_as_quorum(&mut fixture, QuorumChange::SuspendFirm(firm), None),
+                AdminResult::Applied
+            );
+        }
+        let first_reinstatement = QuorumChange::Reinstate(get_firm_client(0));
+        assert_eq!(is_applied_by(&mut fixture, first_reinstatement), [false; 2]);
+
+        fixture.kind = BatchKind::PROPOSED;
+        for change in [set_quota, create_change(1, create_usable_key(3), firm_key)] {
+            assert_eq!(is_applied_by(&mut fixture, change), [false; 2]);
+        }
+        assert_eq!(is_applied_by(&mut fixture, restoration), [false, true]);
+        assert_eq!(is_applied_by(&mut fixture, first_reinstatement), [false; 2]);
     }
-    fixture.kind = BatchKind::PROPOSED;
-    let results = [2, 3].map(|firm| {
-        approve_as_firm(
-            &mut fixture,
-            firm,
-            QuorumChange::Reinstate(get_firm_client(1)),
-        )
-    });
-    assert!(
-        results.contains(&AdminResult::Applied),
-        "known issue: no quorum of firm keys remains"
-    );
 }
 
 /// Returns four members whose replica keys have the seeds 0 to 3.

@@ -101,6 +101,7 @@ impl Registry {
                     sender,
                     round,
                     Subject::Operation(operation.to_vec()),
+                    None,
                 );
                 return is_quorum.then_some((
                     Context {
@@ -121,10 +122,16 @@ impl Registry {
                 let is_valid = self.is_change_valid(cluster, sequence, change, evidence)
                     && (sender.rules_version < RulesVersion::V4
                         || !self.is_unsafe_change(cluster, change));
+                let sufficient_firms = (is_valid && sender.rules_version >= RulesVersion::V4)
+                    .then(|| self.list_sufficient_firms(cluster, change))
+                    .flatten();
                 if is_valid
-                    && self
-                        .approvals
-                        .add_approval(sender, round, Subject::from_change(change))
+                    && self.approvals.add_approval(
+                        sender,
+                        round,
+                        Subject::from_change(change),
+                        sufficient_firms.as_deref(),
+                    )
                 {
                     self.apply_change(sequence, sender.rules_version, change);
                 }

@@ -63,8 +63,14 @@ impl Approvals {
         }
     }
 
-    /// Returns whether the approval completes a quorum.
-    pub fn add_approval(&mut self, sender: &Context, round: u64, subject: Subject) -> bool {
+    /// Returns whether the approval completes a quorum, or the approvals of all `sufficient_firms`.
+    pub fn add_approval(
+        &mut self,
+        sender: &Context,
+        round: u64,
+        subject: Subject,
+        sufficient_firms: Option<&[ReplicaId]>,
+    ) -> bool {
         let approvals = &mut self.pending[sender.firm.to_index()];
         let has_capacity =
             approvals.len() < APPROVALS_PER_FIRM_MAX || approvals.contains_key(&subject);
@@ -77,7 +83,10 @@ impl Approvals {
             .pending
             .iter()
             .filter(|approvals| approvals.contains_key(&subject));
-        if approving_firms.count() < self.quorum_size {
+        let has_approved = |firm: &ReplicaId| self.pending[firm.to_index()].contains_key(&subject);
+        if approving_firms.count() < self.quorum_size
+            && !sufficient_firms.is_some_and(|firms| firms.iter().all(has_approved))
+        {
             return false;
         }
         for approvals in &mut self.pending {

@@ -130,6 +130,31 @@ impl Registry {
         cluster.iter_replicas().filter(is_active).count() < cluster.get_quorum_size()
     }
 
+    /// Returns the firms that are not suspended, if the valid `change` gives a suspended one an active key.
+    pub fn list_sufficient_firms(
+        &self,
+        cluster: &Cluster,
+        change: QuorumChange,
+    ) -> Option<Vec<ReplicaId>> {
+        let firm = match change {
+            QuorumChange::Reinstate(id) => cluster
+                .iter_replicas()
+                .find(|firm| ClientId::from_firm(*firm) == id)?,
+            QuorumChange::SetMember { firm, member_entry }
+                if self.clients[&ClientId::from_firm(firm)].key != member_entry.member.firm_key =>
+            {
+                firm
+            }
+            _ => return None,
+        };
+        let firms = Vec::from_iter(
+            cluster
+                .iter_replicas()
+                .filter(|other| !self.is_firm_suspended(*other)),
+        );
+        (self.is_firm_suspended(firm) && firms.len() > cluster.get_fault_limit()).then_some(firms)
+    }
+
     pub fn set_limits(&mut self, changes: &LimitChanges) {
         self.members.begin_change();
         self.limits = changes
