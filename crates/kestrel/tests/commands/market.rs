@@ -455,6 +455,33 @@ fn time_zone_that_would_give_other_hours_is_refused() {
 }
 
 #[test]
+fn new_hours_are_refused_in_a_stored_time_zone_with_a_misleading_sign() {
+    let fixture = Fixture::create_cluster(4);
+    let path = fixture.get_directory().get_cluster_path();
+    let text = std::fs::read_to_string(&path).unwrap();
+    let text = text.replace("version = 3", "version = 2");
+    std::fs::write(
+        path,
+        text + "[book.market.schedule]\ntime_zone = \"UTC+9\"\n",
+    )
+    .unwrap();
+    for id in 0..4 {
+        fixture.remove_data(id);
+        std::fs::remove_file(fixture.get_path(&format!("replica-{id}/initialized"))).unwrap();
+        fixture.run(&format!("data init --id {id}"));
+    }
+
+    let fixture = fixture.start();
+    let change = "schedule --hours 09:00-15:00";
+    fixture.expect_failure(
+        &format!("firm approve {change} --firm 0"),
+        "UTC+9 means UTC-09",
+    );
+    let output = approve_as_quorum(&fixture, &format!("{change} --time-zone JST-9"));
+    assert_contains(&output, "applied");
+}
+
+#[test]
 fn oversized_file_of_another_firm_is_refused_before_it_is_parsed() {
     let fixture = Fixture::create_empty();
     std::fs::write(fixture.get_path("firm.toml"), "[[a]]\n".repeat(20_000)).unwrap();

@@ -20,7 +20,8 @@ use kestrel_protocol::quota::{Quotas, Resource};
 
 use super::evidence::find_evidence;
 use super::market_changes::{
-    MarketChangeArguments, describe_change, is_change_in_effect, resolve_rule_change,
+    MarketChangeArguments, check_time_zone, describe_change, is_change_in_effect,
+    resolve_rule_change,
 };
 use super::members::{
     cancel_suspended_orders, check_member_change, format_limit_changes, parse_limit_changes,
@@ -287,6 +288,9 @@ pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
     arguments.process_changes(|connection, change| {
         // The round is read first, so that a quorum after any later read makes the approval fail.
         let (round, _) = read_approvals(connection, change)?;
+        if let Change::Market(operation) = change {
+            check_time_zone(connection, operation)?;
+        }
         match *change {
             Change::Market(ref operation) if is_change_in_effect(connection, operation)? => {
                 Ok(IN_EFFECT.to_owned())

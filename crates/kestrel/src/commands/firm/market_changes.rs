@@ -1,7 +1,8 @@
 //! The changes of the venue's rules that need a quorum of firms.
 
 use kestrel_book::{
-    ClientRules, MarketInfo, MarketOperation, RuleChange, Schedule, Symbol, SymbolInfo, SymbolRules,
+    ClientRules, MarketInfo, MarketOperation, RuleChange, Schedule, Symbol, SymbolInfo,
+    SymbolRules, check_offset_sign,
 };
 
 use super::approvals::{ChangeKind, exit_with_usage_error, parse_value};
@@ -215,6 +216,21 @@ pub fn describe_change(operation: &MarketOperation) -> String {
         }
         MarketOperation::ChangeRules(change) => describe_rule_change(change),
         _ => format!("{operation:?}"),
+    }
+}
+
+/// Refuses a schedule whose time zone has a misleading sign, also one that an earlier release has stored and the change keeps.
+pub fn check_time_zone(connection: &Connection, operation: &MarketOperation) -> anyhow::Result<()> {
+    match operation {
+        MarketOperation::ChangeRules(change @ RuleChange::Schedule { .. }) => {
+            check_time_zone(connection, &resolve_rule_change(connection, change)?)
+        }
+        MarketOperation::SetSchedule(schedule) => {
+            check_offset_sign(&schedule.time_zone).map_err(|reason| {
+                anyhow::anyhow!("give --time-zone, because the schedule's zone {reason}")
+            })
+        }
+        _ => Ok(()),
     }
 }
 
