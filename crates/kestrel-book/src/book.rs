@@ -327,6 +327,13 @@ impl Book {
                 previous_client,
                 client_order_id,
             } => self.transfer_order(context, previous_client, client_order_id),
+            &ExtendedOperation::FindSessionName(name) => Ok(self.find_session_name(context, name)),
+            &ExtendedOperation::ListNamedSessions { start } => {
+                Ok(self.list_named_sessions(context, start))
+            }
+            ExtendedOperation::GetFirstOpening => {
+                Ok(OperationResult::FirstOpening(self.find_first_opening()))
+            }
             ExtendedOperation::GetLease => {
                 Ok(OperationResult::Lease(self.get_lease(client).into()))
             }

@@ -132,6 +132,14 @@ pub enum ExtendedOperation {
     /// Takes the number of a request that the client itself has rejected, and returns its opaque reason, which a later
     /// process can then recover. It needs rules version 4.
     RecordRejection(ClientTag),
+    /// Reads the latest claim of a name within the firm. This and the following variants need rules version 4.
+    FindSessionName(SessionName),
+    /// Reads up to [`crate::SESSION_PAGE_SIZE`] of the client's sessions that hold a name, from `start` on.
+    ListNamedSessions {
+        start: SessionId,
+    },
+    /// Reads the latest trading date on which the venue has been open, and its opening by the schedule of that time.
+    GetFirstOpening,
 }
 
 impl ExtendedOperation {
@@ -144,6 +152,9 @@ impl ExtendedOperation {
         match self {
             Self::FindOrder { .. }
             | Self::RecordRejection(_)
+            | Self::FindSessionName(_)
+            | Self::ListNamedSessions { .. }
+            | Self::GetFirstOpening
             | Self::Market(
                 MarketOperation::ExtendSessionLease { .. }
                 | MarketOperation::ArmSessionLease { .. }

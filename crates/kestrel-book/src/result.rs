@@ -1,11 +1,11 @@
 //! The results of operations.
 
-use kestrel_protocol::ids::{Position, SessionId};
+use kestrel_protocol::ids::{Position, SessionId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientInfo, ClientOrderId, ClientTag, Lease, ListedOrder, MarketInfo, NameClaim, OrderCursor,
-    Price, Quantity, SessionInfo, Side, Symbol, SymbolInfo, TaggedResult,
+    ClientInfo, ClientOrderId, ClientTag, Date, Lease, ListedOrder, MarketInfo, NameClaim,
+    OrderCursor, Price, Quantity, SessionInfo, Side, Symbol, SymbolInfo, TaggedResult,
 };
 
 /// The result of one [`crate::Operation`].
@@ -57,6 +57,15 @@ pub enum OperationResult {
     NameClaim(Box<NameClaim>),
     /// The argument of `RecordRejection`.
     RecordedRejection(ClientTag),
+    /// The result of `FindSessionName`.
+    FoundNameClaim(Option<Box<NameClaim>>),
+    /// `next` is the first session of the next page, or `None` at the end.
+    NamedSessions {
+        sessions: Vec<SessionId>,
+        next: Option<SessionId>,
+    },
+    /// It is `None` if the venue has not been open under rules version 4.
+    FirstOpening(Option<(Date, Timestamp)>),
 }
 
 impl OperationResult {

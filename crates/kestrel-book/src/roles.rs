@@ -37,6 +37,9 @@ impl From<&ExtendedOperation> for Access {
             | ExtendedOperation::ListPageStarts { .. }
             | ExtendedOperation::FindOrder { .. }
             | ExtendedOperation::RecordRejection(_)
+            | ExtendedOperation::FindSessionName(_)
+            | ExtendedOperation::ListNamedSessions { .. }
+            | ExtendedOperation::GetFirstOpening
             | ExtendedOperation::GetLease
             | ExtendedOperation::GetNote(_)
             | ExtendedOperation::Mark(_)

@@ -7,7 +7,7 @@ use kestrel_protocol::state_machine::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::book::Book;
-use crate::{OperationResult, RejectReason};
+use crate::{OperationResult, RejectReason, SESSION_PAGE_SIZE};
 
 /// Held and released names of one firm. At this count, a new name replaces the released one with the oldest claim.
 pub const SESSION_NAMES_PER_FIRM_MAX: usize = 32_768;
@@ -111,6 +111,30 @@ impl Book {
         self.release_session_names(firm, client, Some(session));
         self.set_name_claim((firm, name), Some(claim));
         Ok(OperationResult::NameClaim(claim.into()))
+    }
+
+    pub(crate) fn find_session_name(
+        &self,
+        context: &Context,
+        name: SessionName,
+    ) -> OperationResult {
+        let claim = self.store.session_names.find_claim((context.firm, name));
+        OperationResult::FoundNameClaim(claim.map(Box::new))
+    }
+
+    pub(crate) fn list_named_sessions(
+        &self,
+        context: &Context,
+        start: SessionId,
+    ) -> OperationResult {
+        let holders = (context.client, start)..=(context.client, SessionId(u32::MAX));
+        let names = self.store.session_names.firms.get(&context.firm);
+        let held_names = names.map(|names| names.held_names.range(holders));
+        let mut ids = held_names.into_iter().flatten().map(|(&(_, id), _)| id);
+        OperationResult::NamedSessions {
+            sessions: ids.by_ref().take(SESSION_PAGE_SIZE).collect(),
+            next: ids.next(),
+        }
     }
 
     /// Makes `firm` have fewer than [`SESSION_NAMES_PER_FIRM_MAX`] names.

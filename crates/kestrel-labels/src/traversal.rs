@@ -50,6 +50,9 @@ pub fn visit_result_tags(result: &mut OperationResult, visit: &mut impl FnMut(&m
         | OperationResult::PageStarts(_)
         | OperationResult::Lease(_)
         | OperationResult::NameClaim(_)
+        | OperationResult::FoundNameClaim(_)
+        | OperationResult::NamedSessions { .. }
+        | OperationResult::FirstOpening(_)
         | OperationResult::Note(_)
         | OperationResult::Market(_)
         | OperationResult::Symbols { .. }

@@ -1,4 +1,4 @@
-//! The trading days of the past, as far as the trade record needs them. No result depends on them.
+//! The trading days of the past, as far as the trade record and `GetFirstOpening` need them.
 
 use kestrel_memory::Slot;
 use kestrel_protocol::ids::{RulesVersion, Timestamp};
@@ -54,6 +54,8 @@ pub struct PastDates {
     periods: Vec<PastPeriod>,
     /// The trading date before its latest advance.
     closed_date: Date,
+    /// The latest trading date on which the venue has been open, and its `opens_at` when it opened.
+    first_opening: Option<(Date, Timestamp)>,
 }
 
 impl PastDates {
@@ -61,11 +63,15 @@ impl PastDates {
         Self {
             periods: vec![period],
             closed_date: Date(0),
+            first_opening: None,
         }
     }
 
     fn add_batch(&mut self, status: MarketStatus, timestamp: Timestamp) {
         let (periods, date) = (&mut self.periods, status.trading_date);
+        if status.is_open && self.first_opening.is_none_or(|(other, _)| other != date) {
+            self.first_opening = Some((date, status.opens_at));
+        }
         let added = PastPeriod {
             first_date: date,
             last_date: date,
@@ -146,6 +152,13 @@ impl Book {
     pub fn list_past_periods(&self) -> Option<Vec<PastPeriod>> {
         let market = &self.store.market;
         Some(market.extend_past_dates(market.clock.timestamp)?.periods)
+    }
+
+    pub(crate) fn find_first_opening(&self) -> Option<(Date, Timestamp)> {
+        let market = &self.store.market;
+        market
+            .extend_past_dates(market.clock.timestamp)?
+            .first_opening
     }
 
     /// Returns the earliest trading day of which ended orders still await their expiry event.

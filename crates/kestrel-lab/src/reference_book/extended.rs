@@ -411,6 +411,19 @@ impl ReferenceBook {
                 let next = self.issue_cursor(next);
                 return Ok(OperationResult::Page { orders, next });
             }
+            ExtendedOperation::FindSessionName(name) => {
+                let names = self.extension.session_names.entry(context.firm);
+                return Ok(names.or_default().find_name(name));
+            }
+            ExtendedOperation::ListNamedSessions { start } => {
+                let names = self.extension.session_names.entry(context.firm);
+                return Ok(names.or_default().list_sessions(context.client, start));
+            }
+            ExtendedOperation::GetFirstOpening => {
+                return Ok(OperationResult::FirstOpening(
+                    self.venue.find_first_opening(),
+                ));
+            }
             ExtendedOperation::RecordRejection(reason) => {
                 return Ok(OperationResult::RecordedRejection(reason));
             }

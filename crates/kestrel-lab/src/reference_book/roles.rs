@@ -53,6 +53,7 @@ impl ReferenceBook {
                 _,
                 ListPage { .. } | ListPageStarts { .. } | FindOrder { .. } | RecordRejection(_),
             ) => Ok(()),
+            (_, FindSessionName(_) | ListNamedSessions { .. } | GetFirstOpening) => Ok(()),
             (_, Market(GetClient | GetMarket | ListSessions { .. } | ListSymbols { .. })) => Ok(()),
             (
                 Some(RejectReason::ReadOnly),

@@ -2,7 +2,8 @@
 
 use foldhash::HashMap;
 use kestrel_book::{
-    NameClaim, OperationResult, RejectReason, SESSION_NAMES_PER_FIRM_MAX, SessionName,
+    NameClaim, OperationResult, RejectReason, SESSION_NAMES_PER_FIRM_MAX, SESSION_PAGE_SIZE,
+    SessionName,
 };
 use kestrel_protocol::ids::{ClientId, SessionId};
 use kestrel_protocol::state_machine::Context;
@@ -57,6 +58,25 @@ impl SessionNames {
         self.claims.insert(name, claim);
         self.held_names.insert(holder, name);
         Ok(OperationResult::NameClaim(claim.into()))
+    }
+
+    pub fn find_name(&self, name: SessionName) -> OperationResult {
+        OperationResult::FoundNameClaim(self.claims.get(&name).map(|claim| {
+            Box::new(NameClaim {
+                is_released: !self.is_held(name, claim),
+                ..*claim
+            })
+        }))
+    }
+
+    pub fn list_sessions(&self, client: ClientId, start: SessionId) -> OperationResult {
+        let holders =
+            (self.held_names.keys()).filter(|holder| holder.0 == client && holder.1 >= start);
+        let mut sessions = Vec::from_iter(holders.map(|holder| holder.1));
+        sessions.sort();
+        let next = sessions.get(SESSION_PAGE_SIZE).copied();
+        sessions.truncate(SESSION_PAGE_SIZE);
+        OperationResult::NamedSessions { sessions, next }
     }
 
     fn is_held(&self, name: SessionName, claim: &NameClaim) -> bool {

@@ -53,6 +53,8 @@ pub(super) fn create_expiry_rank(
 pub(super) struct Venue {
     pub rules: MarketRules,
     pub status: MarketStatus,
+    /// The result of `GetFirstOpening` before the latest update of `status` under rules version 4.
+    previous_first_opening: Option<(Date, Timestamp)>,
     pub now: Timestamp,
     pub lease_time_us: u64,
     pub lease_timeout_min_us: u64,
@@ -89,6 +91,7 @@ impl Venue {
         Self {
             rules,
             status: MarketStatus::INITIAL,
+            previous_first_opening: None,
             now: Timestamp(0),
             lease_time_us: 0,
             lease_timeout_min_us: 0,
@@ -194,7 +197,12 @@ impl Venue {
             .or(is_expired.then_some(CancelReason::Expired))
     }
 
-    pub fn update_status(&mut self, is_halted: bool, emit: &mut impl EventHandler) {
+    pub fn update_status(
+        &mut self,
+        is_halted: bool,
+        rules_version: RulesVersion,
+        emit: &mut impl EventHandler,
+    ) {
         let day = (self.rules.schedule).find_trading_day(&self.rules.holidays, self.now);
         let status = MarketStatus {
             is_open: self.now >= day.opens_at,
@@ -203,10 +211,22 @@ impl Venue {
             opens_at: day.opens_at,
             closes_at: day.closes_at,
         };
+        if rules_version >= RulesVersion::V4 {
+            self.previous_first_opening = self.find_first_opening();
+        }
         let previous = std::mem::replace(&mut self.status, status);
         self.retain_expiries();
         if ![status, MarketStatus::INITIAL].contains(&previous) {
             emit(Audience::Public, EventKind::MarketStatus(status));
+        }
+    }
+
+    pub fn find_first_opening(&self) -> Option<(Date, Timestamp)> {
+        let status = self.status;
+        match self.previous_first_opening {
+            opening if !status.is_open || status == MarketStatus::INITIAL => opening,
+            Some((date, time)) if date == status.trading_date => Some((date, time)),
+            _ => Some((status.trading_date, status.opens_at)),
         }
     }
 
@@ -301,7 +321,7 @@ impl ReferenceBook {
             && venue.now < venue.status.closes_at
             && venue.status.is_open == (venue.now >= venue.status.opens_at);
         if !is_same_phase {
-            venue.update_status(venue.status.is_halted, emit);
+            venue.update_status(venue.status.is_halted, batch.rules_version, emit);
             self.move_day_orders_back();
         }
 

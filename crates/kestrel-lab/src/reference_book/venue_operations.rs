@@ -307,7 +307,8 @@ impl ReferenceBook {
 
         require(rules.validate().is_ok(), RejectReason::InvalidRules)?;
         self.venue.rules = rules;
-        self.venue.update_status(is_halted, emit);
+        self.venue
+            .update_status(is_halted, self.rules_version, emit);
         self.move_day_orders_back();
         Ok(())
     }

@@ -60,6 +60,48 @@ fn name_passes_to_another_client_of_the_firm_only_after_a_release_or_a_revocatio
     assert_eq!(claim_name(&mut books, 0, 9), (0, 9, Some(8)));
 }
 
+fn read_names(books: &mut Books, owner: u32, operation: ExtendedOperation) -> OperationResult {
+    let request = Request::Extended(operation.into());
+    books
+        .execute_in_context(&create_context(owner, None), &request)
+        .0
+}
+
+#[test]
+fn client_lists_its_named_sessions_in_pages_and_finds_only_the_names_of_its_firm() {
+    let mut books = Books::new(BookConfiguration::default(), Mode::Final);
+    for id in 0..70 {
+        set_session_name(&mut books, 0, SessionId(id), Some(id.into()), id.into());
+    }
+    set_name(&mut books, 1, None, 70);
+    set_name(&mut books, 2, Some(100), 71);
+
+    let (mut ids, mut next_start) = (Vec::new(), Some(SessionId(0)));
+    while let Some(start) = next_start {
+        let result = read_names(
+            &mut books,
+            0,
+            ExtendedOperation::ListNamedSessions { start },
+        );
+        let OperationResult::NamedSessions { sessions, next } = result else {
+            panic!("{result:?}");
+        };
+        ids.extend(sessions.iter().map(|id| id.0));
+        next_start = next;
+    }
+    assert_eq!(ids, Vec::from_iter((0..70).filter(|id| *id != 1)));
+
+    let lookup = ExtendedOperation::FindSessionName(SessionName(1));
+    assert!(matches!(
+        read_names(&mut books, 2, lookup.clone()),
+        OperationResult::FoundNameClaim(Some(claim)) if claim.is_released && claim.position == Position(1)
+    ));
+    assert_eq!(
+        read_names(&mut books, 4, lookup),
+        OperationResult::FoundNameClaim(None)
+    );
+}
+
 #[test]
 fn names_match_the_reference_through_rollbacks_and_snapshots() {
     let mut random = SmallRng::seed_from_u64(0);

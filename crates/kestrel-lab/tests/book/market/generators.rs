@@ -140,6 +140,7 @@ fn generate_version_4_request(random: &mut SmallRng) -> (Authority, Request) {
         3 if client_order_id.0 == 63 => {
             ExtendedOperation::RecordRejection(kestrel_book::ClientTag::new(b"reason").unwrap())
         }
+        3 if client_order_id.0 % 8 == 6 => ExtendedOperation::GetFirstOpening,
         3 => ExtendedOperation::FindOrder {
             session,
             client_order_id,
