@@ -61,6 +61,13 @@ pub enum GatewayError {
         "state_directory belongs to client {0}, and has none of the configured sessions; give this gateway its own state_directory, or keep the sessions while you replace the key"
     )]
     OtherGatewayState(ClientId),
+    #[error(
+        "state_directory belongs to client {old_client}, and its release has not recorded its traders, so no order is canceled; give this gateway its own state_directory, or to replace the key, first start it once with client = {old_client} or run `kestrel firm revoke {old_client} --successor {new_client}`"
+    )]
+    UnrecordedTraders {
+        old_client: ClientId,
+        new_client: ClientId,
+    },
     #[error("client {0} is a drop copy, and cannot replace the key of a gateway that trades")]
     ReadOnlyReplacement(ClientId),
     #[error("a sync of state_directory has not returned")]

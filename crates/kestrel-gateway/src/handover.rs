@@ -15,10 +15,10 @@ use crate::link::ClusterLink;
 use crate::store::{Header, SessionStore, Table};
 use crate::trading::{
     CONTROL_SESSION, OrderIndex, SessionNote, SessionOrders, create_acquisition,
-    create_term_marker, get_event_session, is_marker_of_later_term, is_other_trader, is_own_lease,
-    is_retired_lease,
+    create_name_lookups, create_term_marker, get_event_session, is_marker_of_later_term,
+    is_other_trader, is_own_lease, is_retired_lease,
 };
-use crate::{GatewayConfig, GatewayError, Store};
+use crate::{GatewayConfig, GatewayError, SessionConfig, Store};
 
 type Indexes = BTreeMap<SessionId, OrderIndex>;
 
@@ -29,26 +29,54 @@ pub fn build_indexes(store: &Store) -> Indexes {
         .collect()
 }
 
-/// Fails unless `config` continues a session of `store`, and its key can serve that. Nothing has been canceled yet.
+/// Returns whether the configuration has the trader of `session` under the same id, or `None` if the session's release
+/// has not recorded its trader.
+fn find_continuation(
+    session: &SessionStore,
+    config: &GatewayConfig,
+    link: &mut BlockingLink<impl ClusterLink>,
+) -> Result<Option<bool>, GatewayError> {
+    let is_same_kind = |other: &&SessionConfig| {
+        other.id == session.id && other.drop_copy == session.counters.is_drop_copy
+    };
+    let Some(session_config) = config.sessions.iter().find(is_same_kind) else {
+        return Ok(Some(false));
+    };
+    if !is_other_trader(session_config, session) {
+        let is_recorded = session_config.drop_copy || session.counters.trader_hash.is_some();
+        return Ok(is_recorded.then_some(true));
+    } else if session.is_unidentified() {
+        for lookup in create_name_lookups(&config.comp_id, session_config) {
+            if let OperationResult::FoundNameClaim(Some(claim)) = link.execute_control(&lookup)?
+                && session.is_identified_by(&claim)
+            {
+                return Ok(Some(true));
+            }
+        }
+    }
+    Ok(Some(false))
+}
+
+/// Fails if `config` continues no session of `store`, or its key cannot serve that. Nothing has been canceled yet.
+///
+/// Returns false if only the ids of the sessions show a continuation.
 fn check_replacement(
     store: &Store,
     config: &GatewayConfig,
     new_link: &mut BlockingLink<impl ClusterLink>,
-) -> Result<(), GatewayError> {
-    let is_continued = |session: &&SessionStore| {
-        let mut configs = config.sessions.iter();
-        configs.any(|config| {
-            config.id == session.id
-                && config.drop_copy == session.counters.is_drop_copy
-                && !is_other_trader(config, session)
-        })
+) -> Result<bool, GatewayError> {
+    let is_used = |session: &&SessionStore| {
+        session.counters.is_tracked && session.counters.may_have_reports()
     };
-    let iter_used = || {
-        store
-            .iter_sessions()
-            .filter(|session| session.counters.is_tracked && session.counters.may_have_reports())
-    };
-    if iter_used().next().is_some() && !iter_used().any(|session| is_continued(&session)) {
+    let (mut is_proven, mut has_used_session) = (false, false);
+    let mut continued_sessions = Vec::new();
+    for session in store.iter_sessions().filter(is_used) {
+        let continuation = find_continuation(session, config, new_link)?;
+        has_used_session = true;
+        is_proven |= continuation == Some(true);
+        continued_sessions.extend((continuation != Some(false)).then_some(session));
+    }
+    if has_used_session && continued_sessions.is_empty() {
         let old_client = store.header.client.expect("the state has a client");
         return Err(GatewayError::OtherGatewayState(old_client));
     }
@@ -56,13 +84,13 @@ fn check_replacement(
     let result =
         new_link.execute_control(&ExtendedOperation::Market(MarketOperation::GetClient))?;
     if matches!(result, OperationResult::Client(client) if client.is_drop_copy)
-        && iter_used()
-            .filter(is_continued)
+        && continued_sessions
+            .iter()
             .any(|session| !session.counters.is_drop_copy)
     {
         return Err(GatewayError::ReadOnlyReplacement(config.client));
     }
-    Ok(())
+    Ok(is_proven || !has_used_session)
 }
 
 pub fn connect_old_client<L: ClusterLink>(
@@ -100,7 +128,7 @@ pub fn move_to_client<L: ClusterLink>(
 ) -> Result<(), GatewayError> {
     let new_client = config.client;
     let mut new_link = BlockingLink::open(connect(new_client)?, new_client)?;
-    check_replacement(store, config, &mut new_link)?;
+    let is_proven = check_replacement(store, config, &mut new_link)?;
 
     let mut indexes = build_indexes(store);
     for id in store.list_sessions() {
@@ -113,6 +141,13 @@ pub fn move_to_client<L: ClusterLink>(
         .iter_sessions()
         .any(|session| session.counters.is_drop_copy);
     let old_link = connect_old_client(connect, old_client);
+    // Only a revocation that names the successor then shows that this is not another desk with the same ids.
+    if old_link.is_ok() && !is_proven {
+        return Err(GatewayError::UnrecordedTraders {
+            old_client,
+            new_client,
+        });
+    }
     match old_link.and_then(|link| close_old_orders(store, &mut indexes, link, new_client)) {
         Ok(()) => {}
         Err(key_error) if may_be_revoked(&key_error) => {

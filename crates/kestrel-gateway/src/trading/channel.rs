@@ -206,19 +206,6 @@ impl Channel {
         (self.opener.is_open() || is_absent) && self.in_flight_keys.is_empty()
     }
 
-    /// Claims the session's name if it lacks it. A removed session releases its name once no order of it can trade.
-    pub fn maintain_name(&mut self, store: &SessionStore, control: &mut ControlSession, term: u64) {
-        let may_release = self.is_ready()
-            && !self.index.has_open_orders()
-            && store.count_rows(Table::Requests) == 0;
-        if let Some(operation) = self
-            .ownership
-            .take_due_operation(term, store.id, may_release)
-        {
-            control.queue_operation(operation);
-        }
-    }
-
     /// Begins the listing or the wait for a marker, if the session is fenced.
     pub fn advance_recovery(
         &mut self,

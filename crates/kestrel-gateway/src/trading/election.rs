@@ -36,8 +36,6 @@ pub struct LeaseNote {
     pub is_released: bool,
     /// No trader has logged on to any session of the holder.
     pub is_unused: bool,
-    /// The lowest session of the key that may hold a name. Its note has the next one.
-    pub first_session: Option<SessionId>,
     /// No current state from another key has held the lease.
     pub lacks_moved_state: bool,
 }
@@ -56,7 +54,6 @@ impl LeaseNote {
             successor: codec::decode_prefix(&mut bytes).unwrap_or_default(),
             is_released: codec::decode_prefix(&mut bytes).unwrap_or_default(),
             is_unused: codec::decode_prefix(&mut bytes).unwrap_or_default(),
-            first_session: codec::decode_prefix(&mut bytes).unwrap_or_default(),
             lacks_moved_state: codec::decode_prefix(&mut bytes).unwrap_or_default(),
         }
     }
@@ -151,7 +148,6 @@ pub struct Term {
     /// See [`LeaseNote::lacks_moved_state`].
     pub lacks_moved_state: bool,
     pub history_cursor: Option<Cursor>,
-    pub first_session: Option<SessionId>,
 }
 
 pub struct Election {
@@ -445,6 +441,5 @@ fn begin_term(
         position,
         was_retired,
         history_cursor: LeaseNote::from_lease(lease).history_cursor,
-        first_session: LeaseNote::from_lease(lease).first_session,
     }
 }

@@ -10,6 +10,7 @@ mod control;
 mod disconnect;
 mod drop_copy;
 mod election;
+mod identity;
 mod leader;
 mod mass_cancel;
 mod names;
@@ -39,11 +40,11 @@ pub use self::election::{
     CONTROL_SESSION, create_acquisition, create_term_marker, draw_candidate_session,
     is_marker_of_later_term, is_own_lease, is_retired_lease, is_unused_lease,
 };
+pub use self::identity::{create_name_lookups, is_other_trader};
 use self::leader::Leader;
 pub use self::note::SessionNote;
 pub use self::orders::{NameHash, OrderIndex, PendingRequest, Retirement, SessionOrders};
 use self::ownership::OwnershipProbe;
-pub use self::ownership::is_other_trader;
 use self::requests::Request;
 pub use self::updates::{derive_change, get_event_session};
 use self::venue::Venue;
@@ -210,10 +211,9 @@ impl<L: ClusterLink> Application for Trading<L> {
         };
         match (channel, self.venue.get_access()) {
             (Some(channel), _)
-                if session.is_some_and(|session| channel.is_owned_by_other_trader(session))
-                    && !channel.ownership.is_denied() =>
+                if session.is_some_and(|session| channel.is_owned_by_other_trader(session)) =>
             {
-                match channel.ownership.is_trader_refused {
+                match channel.ownership.is_trader_refused || channel.ownership.is_denied() {
                     true => Readiness::Standby,
                     false => Readiness::Unknown,
                 }

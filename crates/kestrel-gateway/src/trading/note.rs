@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kestrel_book::{ClientTag, Date, ExtendedOperation};
-use kestrel_client::{ClientId, Cursor, SessionId};
+use kestrel_client::{ClientId, Cursor};
 use kestrel_protocol::batch::RecoveryPoint;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Position, Timestamp};
@@ -53,8 +53,6 @@ pub struct SessionNote {
     pub is_unused: bool,
     trader_hash: Option<u64>,
     trader_start_position: Position,
-    /// The next higher session of the key that may hold a name. The lease's note has the first.
-    pub next_session: Option<SessionId>,
     pub is_drop_copy: bool,
     history_id: Option<HistoryId>,
 }
@@ -81,7 +79,6 @@ impl SessionNote {
         store: &SessionStore,
         stream_cursor: Cursor,
         control_epoch: Option<Epoch>,
-        next_session: Option<SessionId>,
     ) -> Self {
         let counters = &store.counters;
         let unconfirmed_cursor = store
@@ -101,7 +98,6 @@ impl SessionNote {
             mass_cancel_end_position: counters.mass_cancel_end_position,
             trader_hash: counters.trader_hash,
             trader_start_position: counters.trader_start_position,
-            next_session,
             history_id: counters.history_id,
             is_drop_copy: counters.is_drop_copy,
             has_irreplaceable_messages: counters.has_missed_events
@@ -204,8 +200,6 @@ impl SessionStore {
 /// Keeps the note of one session current, with at most one write in flight.
 #[derive(Default)]
 pub struct NoteWriter {
-    /// The [`SessionNote::next_session`] that the note must have.
-    pub next_session: Option<SessionId>,
     latest_note: Option<SessionNote>,
     write_time: Duration,
     is_in_flight: bool,
@@ -252,7 +246,6 @@ impl NoteWriter {
                 && note.reserved_outgoing == counters.reserved_outgoing
                 && note.venue_opening == counters.venue_opening
                 && note.history_id == counters.history_id
-                && note.next_session == self.next_session
         });
         let is_cursor_due = self.first_unconfirmed_index != counters.first_unconfirmed_index
             || now >= self.write_time + IDLE_INTERVAL;
@@ -260,12 +253,7 @@ impl NoteWriter {
             return;
         }
 
-        let note = SessionNote::from_store(
-            store,
-            recovery.cursor,
-            recovery.control.epoch,
-            self.next_session,
-        );
+        let note = SessionNote::from_store(store, recovery.cursor, recovery.control.epoch);
         recovery
             .control
             .queue_operation(ExtendedOperation::SetNote {
@@ -329,6 +317,8 @@ impl NoteWriter {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_client::SessionId;
+
     use super::*;
     use crate::SessionConfig;
     use crate::schedule::find_session_hours;
@@ -366,7 +356,6 @@ mod tests {
             predecessor: Some(ClientId(u32::MAX)),
             trader_hash: Some(u64::MAX),
             trader_start_position: position,
-            next_session: Some(config.id),
             history_id: Some(HistoryId(std::num::NonZeroU32::MAX)),
             ..SessionNote::default()
         };

@@ -8,10 +8,12 @@ use std::time::Duration;
 use kestrel_book::{ExtendedOperation, NameClaim, OperationResult, SessionName};
 use kestrel_client::{ClientId, SessionId};
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::ids::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::channel::Channel;
+use super::control::ControlSession;
+use super::identity::{compute_trader_hash, is_other_trader};
 use crate::SessionConfig;
 use crate::store::{SessionStore, Table};
 
@@ -44,40 +46,46 @@ fn log_denial(session: SessionId, result: &OperationResult) {
 #[derive(Default)]
 pub struct Ownership {
     /// `None` for a drop copy, and for a session that the configuration no longer has.
-    pub configured_name: Option<SessionName>,
+    configured_name: Option<SessionName>,
+    /// The session may have orders or messages of another trader, so it counts as removed.
+    is_claim_withheld: bool,
     /// The session's name in the book, if this term has set it and has no request in flight.
     stored_name: Option<Option<SessionName>>,
     is_in_flight: bool,
     /// The name of the latest claim, if that was denied.
     denied_name: Option<SessionName>,
-    /// [`Channel::assign_trader`] has found orders or reports of another trader.
+    /// The recovery has confirmed the cause of `is_claim_withheld`.
     pub is_trader_refused: bool,
-    /// The position of the claim, if it shows that a state of release 0.3.0 has served another name.
-    renaming_position: Option<Position>,
 }
 
 impl Ownership {
-    /// Returns whether the session must not be served yet.
-    pub fn lacks_name(&self) -> bool {
-        self.configured_name.is_some() && self.stored_name != Some(self.configured_name)
+    pub fn set_configured_name(&mut self, name: Option<SessionName>) {
+        self.configured_name = name;
+        self.is_claim_withheld = false;
     }
 
-    pub fn may_hold_name(&self) -> bool {
-        self.stored_name != Some(None) && !self.is_denied()
+    fn get_due_name(&self) -> Option<SessionName> {
+        self.configured_name.filter(|_| !self.is_claim_withheld)
+    }
+
+    /// Returns whether the session must not be served yet.
+    pub fn lacks_name(&self) -> bool {
+        let name = self.get_due_name();
+        name.is_some() && self.stored_name != Some(name)
     }
 
     pub fn is_denied(&self) -> bool {
         self.lacks_name() && self.denied_name == self.configured_name
     }
 
-    /// Returns the operation that claims `configured_name`, or that releases the name if `may_release`.
-    pub fn take_due_operation(
+    /// Returns the operation that claims the due name, or that releases the name if `may_release`.
+    fn take_due_operation(
         &mut self,
         term: u64,
         session: SessionId,
         may_release: bool,
     ) -> Option<ExtendedOperation> {
-        let name = self.configured_name;
+        let name = self.get_due_name();
         if self.is_in_flight || self.stored_name == Some(name) || name.is_none() && !may_release {
             return None;
         }
@@ -90,76 +98,102 @@ impl Ownership {
         })
     }
 
-    /// Handles the result of the operation with `name`. Returns whether the session must be recovered again.
-    pub fn handle_result(
+    /// Handles the result of the operation with `name`. Returns the claim if it grants the name that is still due.
+    pub fn handle_result<'a>(
         &mut self,
         name: Option<SessionName>,
-        result: &OperationResult,
+        result: &'a OperationResult,
         client: ClientId,
-        store: &mut SessionStore,
-        now: Timestamp,
-    ) -> bool {
+        session: SessionId,
+    ) -> Option<&'a NameClaim> {
         self.is_in_flight = false;
         let claim = find_granted_claim(result, client);
         if name.is_some() && claim.is_none() {
             if std::mem::replace(&mut self.denied_name, name) != name {
-                log_denial(store.id, result);
+                log_denial(session, result);
             }
-            return false;
+            return None;
         }
-        self.stored_name = Some(name);
         self.denied_name = None;
-        self.renaming_position = claim
-            .filter(|claim| store.is_renamed_by(claim))
-            .map(|claim| claim.position);
-        self.renaming_position.is_none() && claim.is_some_and(|claim| store.apply_claim(claim, now))
+        self.stored_name = (name == self.get_due_name()).then_some(name);
+        self.stored_name.and(claim)
     }
-}
-
-fn compute_trader_hash(config: &SessionConfig) -> Option<u64> {
-    (!config.drop_copy).then(|| xxh3_64(config.comp_id.as_bytes()))
-}
-
-/// Returns whether `store` is known to belong to another trader than that of `config`.
-pub fn is_other_trader(config: &SessionConfig, store: &SessionStore) -> bool {
-    let hashes = store.counters.trader_hash.zip(compute_trader_hash(config));
-    hashes.is_some_and(|(stored, configured)| stored != configured)
 }
 
 impl Channel {
     /// Returns whether the session's `id` is configured for another trader than the one whose orders and reports it has.
     pub fn is_owned_by_other_trader(&self, store: &SessionStore) -> bool {
-        (self.config.as_ref()).is_some_and(|config| {
-            is_other_trader(config, store) || self.ownership.renaming_position.is_some()
-        })
+        (self.config.as_ref()).is_some_and(|config| is_other_trader(config, store))
     }
 
-    /// Gives the session to the configured trader, unless another one has an order or an unconfirmed report in it.
-    pub fn assign_trader(&mut self, store: &mut SessionStore, now: Timestamp) {
-        let has_other_trader = self.is_owned_by_other_trader(store)
-            && (!self.is_verified
-                || self.index.has_open_orders()
-                || store.count_rows(Table::Requests) > 0
-                || store.counters.first_unconfirmed_index < store.counters.next_message_index);
-        if !has_other_trader
-            && !self.ownership.lacks_name()
-            && let hash @ Some(_) = self.config.as_ref().and_then(compute_trader_hash)
-        {
-            if self.is_owned_by_other_trader(store) {
-                store.hide_previous_trader(now);
-            }
-            let counters = &mut store.counters;
-            let renaming_position = self.ownership.renaming_position.take();
-            counters.decisions.claim_position =
-                renaming_position.or(counters.decisions.claim_position);
-            counters.decisions.revision +=
-                u64::from(std::mem::replace(&mut counters.trader_hash, hash) != hash);
+    /// Claims the session's name if it lacks it, unless another trader has an order or an unconfirmed message in it.
+    ///
+    /// With `is_periodic`, it also repeats a denied claim, and releases the name of a removed trader once no order of it
+    /// can trade.
+    pub fn maintain_name(
+        &mut self,
+        store: &SessionStore,
+        control: &mut ControlSession,
+        term: u64,
+        is_periodic: bool,
+    ) {
+        let has_orders = self.index.has_open_orders() || store.count_rows(Table::Requests) > 0;
+        let has_messages =
+            store.counters.first_unconfirmed_index < store.counters.next_message_index;
+        let is_withheld = self.is_owned_by_other_trader(store)
+            && (!self.is_verified || has_orders || has_messages);
+        self.ownership.is_claim_withheld = is_withheld;
+
+        let is_refused = is_withheld && self.is_verified;
+        if !std::mem::replace(&mut self.ownership.is_trader_refused, is_refused) && is_refused {
+            log_trader_refusal(store);
         }
 
-        let is_refused = has_other_trader && self.is_verified;
-        if !std::mem::replace(&mut self.ownership.is_trader_refused, is_refused) && is_refused {
-            tracing::error!(session = %store.id, "the session's id has orders or unconfirmed reports of its previous comp_id, so its logons are refused; give the new comp_id an unused id, or if only the gateway's own comp_id has changed at the upgrade, start once with the previous one");
+        let may_release = is_periodic && self.is_ready() && !has_orders;
+        if (is_periodic || !self.ownership.is_denied())
+            && let Some(operation) = self
+                .ownership
+                .take_due_operation(term, store.id, may_release)
+        {
+            control.queue_operation(operation);
         }
+    }
+
+    /// Gives the session to the configured trader, whose name `claim` has granted.
+    pub fn assign_trader(
+        &mut self,
+        store: &mut SessionStore,
+        claim: &NameClaim,
+        may_follow_unnamed_gateway: bool,
+        now: Timestamp,
+    ) {
+        let has_other_trader = self.is_owned_by_other_trader(store);
+        if has_other_trader {
+            store.hide_previous_trader(now);
+        }
+        let counters = &mut store.counters;
+        let is_new_trader = has_other_trader
+            || counters.decisions.claim_position.is_none() && !counters.has_logged_on;
+        // Such a gateway may have served the trader, although the name has had no holder.
+        if is_new_trader && may_follow_unnamed_gateway {
+            counters.has_incomplete_history = true;
+            counters.missed_report_time = Some(now);
+        }
+
+        store.set_trader_hash(self.config.as_ref().and_then(compute_trader_hash));
+        if store.apply_claim(claim, now) {
+            self.is_verified = false;
+            self.restart_recovery();
+        }
+    }
+}
+
+fn log_trader_refusal(store: &SessionStore) {
+    let session = store.id;
+    if store.counters.trader_hash.is_some() {
+        tracing::error!(%session, "the session's id has orders or unconfirmed reports of its previous comp_id, so its logons are refused; give the new comp_id an unused id");
+    } else {
+        tracing::error!(%session, "the session's id has orders or unconfirmed reports from release 0.3.0 under other CompIDs, so its logons are refused; give a new trader an unused id, or if only the gateway's own comp_id has changed, start once with the previous one");
     }
 }
 
@@ -174,24 +208,6 @@ impl SessionStore {
         counters.trader_start_position = counters.end_position;
         counters.day_start_position = Some(counters.end_position);
         counters.missed_report_time = Some(now);
-    }
-
-    /// Returns whether the state, which has no `trader_hash` yet, has served another name than the new one of `claim`.
-    fn is_renamed_by(&self, claim: &NameClaim) -> bool {
-        let known_position = self.counters.decisions.claim_position;
-        self.counters.trader_hash.is_none()
-            && claim.previous_position.is_none()
-            && known_position.is_some_and(|position| position != claim.position)
-    }
-
-    /// Call it before a claim's result is applied. A first claim does not show that the trader is new, because a gateway
-    /// that has claimed no name may have served it.
-    pub(super) fn allow_for_unnamed_gateway(&mut self, now: Timestamp) {
-        let counters = &mut self.counters;
-        if counters.decisions.claim_position.is_none() && !counters.has_logged_on {
-            counters.has_incomplete_history = true;
-            counters.missed_report_time = Some(now);
-        }
     }
 
     /// Returns whether the name has had a holder whose orders the state does not know.

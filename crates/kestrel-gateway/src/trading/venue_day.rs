@@ -19,7 +19,9 @@ pub struct VenueDay {
     status: Option<MarketStatus>,
     /// The date and the opening of that day, by the current schedule.
     opened_day: Option<(Date, Timestamp)>,
-    /// The date and the opening of the day after it.
+    /// The latest date on which the book has been open, and its opening by the schedule of that time.
+    pub first_opening: Option<(Date, Timestamp)>,
+    /// The date and the opening of the day after `opened_day`.
     next_day: Option<(Date, Timestamp)>,
     /// The close of the day before that of `status`.
     previous_close: Timestamp,
@@ -62,6 +64,13 @@ impl VenueDay {
     /// Sets `opening` to that of the latest trading date that has opened at `now`, unless it has that date already.
     pub fn update_opening(&self, opening: &mut Option<(Date, Timestamp)>, now: Timestamp) {
         let latest = self.find_passed_opening(now).or(self.opened_day);
+        if let Some((first_date, first_time)) = self.first_opening
+            && opening.is_none_or(|(date, time)| {
+                date < first_date || date == first_date && first_time < time
+            })
+        {
+            *opening = self.first_opening;
+        }
         let is_current = opening
             .zip(latest)
             .is_some_and(|((date, time), (latest_date, _))| {

@@ -233,14 +233,14 @@ fn later_opening_of_the_same_trading_date_frees_no_name() {
 }
 
 /// Returns a world whose gateway was down from before the opening, through a fill of `X`, until after a later opening.
-fn start_after_unseen_opening() -> World {
+fn start_after_unseen_opening(change_time: &str) -> World {
     let mut world = World::start();
     world.send_message(&format!("D 11=X|{BUY}|38=1|59=1"));
     world.expect_message("150=0");
     world.stop_gateway(0);
     world.set_wall_time(NEXT_DAY);
     world.enter_other_order(Side::Sell, 1, 10);
-    world.set_wall_time("2027-01-16T10:30:00Z");
+    world.set_wall_time(&format!("2027-01-16T{change_time}:00Z"));
     let operation = MarketOperation::SetSchedule(create_schedule("10:00", "16:00"));
     world.administer(Authority::Quorum, &operation.encode());
     world.start_gateway(0).unwrap();
@@ -250,21 +250,19 @@ fn start_after_unseen_opening() -> World {
 }
 
 #[test]
-fn order_that_has_traded_since_the_previous_close_is_not_unknown() {
-    expect_unknown_outcome(&mut start_after_unseen_opening(), "H 11=X|54=1");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the ClOrdID is accepted again")]
-fn known_issue_later_opening_frees_names_if_no_gateway_has_seen_the_first() {
-    let mut world = start_after_unseen_opening();
-    let answer = world
-        .send_message(&format!("D 11=X|{BUY}|38=1"))
-        .expect_message("11=X");
-    assert!(
-        answer.get_value(103) == Some("6"),
-        "known issue: the ClOrdID is accepted again"
-    );
+fn later_opening_frees_no_name_although_no_gateway_has_seen_the_first() {
+    // The venue stays open, or closes until the new opening.
+    for change_time in ["10:30", "09:00"] {
+        let mut world = start_after_unseen_opening(change_time);
+        world.set_wall_time("2027-01-16T10:31:00Z");
+        world.send_message("H 11=X|54=1").expect_message("39=2");
+        world
+            .send_message(&format!("D 11=X|{BUY}|38=1"))
+            .expect_message("103=6");
+        world.set_wall_time("2027-01-17T10:00:00Z");
+        world.enter_other_order(Side::Sell, 1, 10);
+        fill_order(&mut world, "X", 1);
+    }
 }
 
 #[test]

@@ -290,8 +290,7 @@ fn new_session_of_a_cluster_from_before_session_names_enters_no_unknown_resend()
 }
 
 #[test]
-#[should_panic(expected = "known issue: the CompIDs stay taken")]
-fn known_issue_name_that_an_earlier_release_has_orphaned_stays_taken() {
+fn name_that_an_earlier_release_has_orphaned_becomes_free() {
     let mut world = World::new(0);
     let claim = ExtendedOperation::SetSessionName {
         term: 0,
@@ -308,10 +307,28 @@ fn known_issue_name_that_an_earlier_release_has_orphaned_stays_taken() {
     world.hosts[1].config.client = NEW_CLIENT;
     (0..2).for_each(|index| world.start_gateway(index).unwrap());
     world.run_for(2 * TAKEOVER_DURATION);
-    assert!(
-        world.try_log_on(ALPHA, 1, true),
-        "known issue: the CompIDs stay taken"
-    );
+    assert!(world.try_log_on(ALPHA, 1, true));
+}
+
+#[test]
+fn refused_trader_takes_neither_the_name_nor_the_sequences_of_the_owner_of_its_id() {
+    let mut world = start_with_second_key();
+    let sessions = world.hosts[0].config.sessions.clone();
+    let swapped_sessions = &mut world.hosts[0].config.sessions;
+    swapped_sessions.remove(ALPHA);
+    swapped_sessions[0].id = sessions[ALPHA].id;
+    world.reload_sessions(0);
+    world.hosts[1].config.sessions.remove(BETA);
+    world.start_gateway(1).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    assert!(!world.try_log_on(BETA, 0, false));
+    assert!(!world.try_log_on(ALPHA, 1, false));
+
+    world.hosts[0].config.sessions = sessions;
+    world.reload_sessions(0);
+    world.log_on(ALPHA, false);
+    world.log_on(BETA, false);
+    world.send_message("H 11=X|54=1").expect_message("39=0");
 }
 
 fn compute_alpha_name() -> SessionName {

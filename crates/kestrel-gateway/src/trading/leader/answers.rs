@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kestrel_book::{
-    EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason, SessionName,
+    EventKind, ExtendedOperation, MarketOperation, NameClaim, OperationResult, RejectReason,
+    SessionName,
 };
 use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::ids::{Position, Timestamp};
@@ -207,8 +208,14 @@ impl Leader {
                     link.get_wall_time(),
                 );
                 self.unread_note_count -= 1;
-                self.link_named_sessions();
             }
+            (_, OperationResult::NamedSessions { sessions, next }) => {
+                self.handle_named_sessions(&sessions, next, store)
+            }
+            (_, OperationResult::FoundNameClaim(claim)) => {
+                self.handle_name_lookup(claim.as_deref(), store)
+            }
+            (_, OperationResult::FirstOpening(opening)) => self.venue_day.first_opening = opening,
             (
                 ExtendedOperation::ListPage { session, .. }
                 | ExtendedOperation::ListPageStarts { session, .. },
@@ -252,17 +259,45 @@ impl Leader {
         now: Timestamp,
     ) {
         let client = store.header.client.expect("the state holds the lease");
-        let session = store.change_session(id);
-        if self.may_follow_unnamed_gateway && name.is_some() {
-            session.allow_for_unnamed_gateway(now);
-        }
+        let may_follow_unnamed_gateway = self.may_follow_unnamed_gateway;
         let channel = self.change_channel(id).expect("it has sent the request");
-        if channel
-            .ownership
-            .handle_result(name, result, client, session, now)
-        {
-            channel.is_verified = false;
-            channel.restart_recovery();
+        if let Some(claim) = channel.ownership.handle_result(name, result, client, id) {
+            let session = store.change_session(id);
+            channel.assign_trader(session, claim, may_follow_unnamed_gateway, now);
+        }
+    }
+
+    /// A session that is in neither the state nor the configuration counts as removed, and so releases its name after
+    /// its last order.
+    fn handle_named_sessions(
+        &mut self,
+        ids: &[SessionId],
+        next: Option<SessionId>,
+        store: &mut Store,
+    ) {
+        for &id in ids {
+            if !self.channels.contains_key(&id) {
+                self.add_channel(store.change_session(id));
+                self.active_channels.insert(id);
+            }
+        }
+        match next {
+            Some(start) => self
+                .control
+                .queue_operation(ExtendedOperation::ListNamedSessions { start }),
+            None => self.unread_note_count -= 1,
+        }
+    }
+
+    fn handle_name_lookup(&mut self, claim: Option<&NameClaim>, store: &mut Store) {
+        let trader_hash = self.lookup_trader_hashes.pop_front().flatten();
+        let Some(claim) = claim else {
+            return;
+        };
+        let sessions = store.iter_sessions();
+        let sessions = sessions.filter(|session| session.is_identified_by(claim));
+        for id in Vec::from_iter(sessions.map(|session| session.id)) {
+            store.change_session(id).set_trader_hash(trader_hash);
         }
     }
 
@@ -273,13 +308,6 @@ impl Leader {
         store: &mut Store,
         now: Timestamp,
     ) {
-        if let Some(next_id) = note.and_then(|note| note.next_session)
-            && !self.channels.contains_key(&next_id)
-        {
-            self.add_channel(store.change_session(next_id));
-            self.active_channels.insert(next_id);
-        }
-
         let is_moved = store.header.is_moved;
         let session = store.change_session(id);
         if note.is_some_and(|note| note.is_drop_copy)

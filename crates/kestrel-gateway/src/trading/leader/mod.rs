@@ -4,7 +4,7 @@ mod answers;
 mod copy_backlog;
 mod predecessor;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_book::{ExtendedOperation, MarketOperation};
@@ -15,6 +15,7 @@ use self::predecessor::PredecessorReplay;
 use super::channel::Channel;
 use super::control::{ControlSession, RecoveryContext};
 use super::election::{LeaseNote, Term, create_term_marker};
+use super::identity::{compute_trader_hash, create_name_lookups};
 use super::ownership::compute_session_name;
 use super::stream::EventStream;
 use super::venue_day::VenueDay;
@@ -46,7 +47,8 @@ pub struct Leader {
     channels: BTreeMap<SessionId, Channel>,
     /// The channels that are not ready, or that may have requests to submit.
     active_channels: BTreeSet<SessionId>,
-    /// The event stream starts when these notes have been read, because they may move its start back.
+    /// The event stream starts when these notes have been read, because they may move its start back. The listing of the
+    /// sessions that hold a name counts as one.
     unread_note_count: usize,
     lacks_moved_state: bool,
     predecessor_replay: Option<PredecessorReplay>,
@@ -55,8 +57,10 @@ pub struct Leader {
     is_listing_leases: bool,
     stream: EventStream,
     drop_copy_ids: Vec<SessionId>,
-    /// See [`LeaseNote::first_session`].
-    first_session: Option<SessionId>,
+    /// The lookups that identify traders once the notes have been read, each with the hash of its trader.
+    due_lookups: Vec<(ExtendedOperation, Option<u64>)>,
+    /// The trader hashes of the unanswered lookups. No name is claimed meanwhile, because a claim changes their results.
+    lookup_trader_hashes: VecDeque<Option<u64>>,
     /// The listings of the symbols that have not reached their last page.
     symbol_listing_count: usize,
     marker_count: u32,
@@ -87,7 +91,7 @@ impl Leader {
             control: ControlSession::default(),
             channels: BTreeMap::new(),
             active_channels: BTreeSet::new(),
-            unread_note_count: 0,
+            unread_note_count: 1,
             lacks_moved_state: term.lacks_moved_state,
             predecessor_replay: None,
             leased_ids: BTreeSet::new(),
@@ -98,7 +102,8 @@ impl Leader {
                 link.get_time(),
             ),
             drop_copy_ids: Vec::new(),
-            first_session: term.first_session,
+            due_lookups: Vec::new(),
+            lookup_trader_hashes: VecDeque::new(),
             symbol_listing_count: 0,
             marker_count: marker_seed,
             in_flight_count: 0,
@@ -115,6 +120,11 @@ impl Leader {
             start: SessionId(0),
         });
         leader
+            .control
+            .queue_operation(ExtendedOperation::ListNamedSessions {
+                start: SessionId(0),
+            });
+        leader
     }
 
     /// Gives each stored or configured session a channel with its settings.
@@ -122,7 +132,13 @@ impl Leader {
         let mut configs: BTreeMap<_, _> =
             configs.iter().map(|config| (config.id, config)).collect();
         let mut ids = BTreeSet::from_iter(store.list_sessions());
-        ids.extend(configs.keys().chain(&self.first_session));
+        ids.extend(configs.keys());
+        self.due_lookups.clear();
+        for config in configs.values() {
+            let lookups = create_name_lookups(comp_id, config).into_iter();
+            self.due_lookups
+                .extend(lookups.map(|lookup| (lookup, compute_trader_hash(config))));
+        }
         self.drop_copy_ids.clear();
         if configs.values().any(|config| config.drop_copy) {
             self.queue_market_operation(MarketOperation::GetClient);
@@ -145,13 +161,12 @@ impl Leader {
             let name = config
                 .as_ref()
                 .and_then(|config| compute_session_name(comp_id, config));
-            channel.ownership.configured_name = name;
+            channel.ownership.set_configured_name(name);
             channel.config = config;
             if channel.ownership.lacks_name() {
                 channel.is_verified = false;
                 channel.restart_recovery();
             }
-            channel.maintain_name(session, &mut self.control, self.term);
         }
     }
 
@@ -170,17 +185,13 @@ impl Leader {
         }
     }
 
-    /// Links the notes of the sessions that may hold a name. A gateway that has such a session in neither its state nor
-    /// its configuration thus finds it, and releases the name after its last order.
-    fn link_named_sessions(&mut self) {
-        if self.unread_note_count > 0 {
-            return;
-        }
-        self.first_session = None;
-        for (&id, channel) in self.channels.iter_mut().rev() {
-            channel.note_writer.next_session = self.first_session;
-            if channel.ownership.may_hold_name() {
-                self.first_session = Some(id);
+    /// Looks up the configured traders' names if a session needs them. Call it once all notes have been read.
+    fn identify_traders(&mut self, store: &Store) {
+        let lookups = std::mem::take(&mut self.due_lookups);
+        if !lookups.is_empty() && store.iter_sessions().any(SessionStore::is_unidentified) {
+            for (lookup, trader_hash) in lookups {
+                self.control.queue_operation(lookup);
+                self.lookup_trader_hashes.push_back(trader_hash);
             }
         }
     }
@@ -273,8 +284,9 @@ impl Leader {
             .is_some_and(|time| now >= time || self.release == LeaseRelease::Due);
         if is_renewal_due {
             self.renewal_send_time = now;
-            self.link_named_sessions();
             self.renew_lease(store, durable_header);
+            self.control
+                .queue_operation(ExtendedOperation::GetFirstOpening);
             self.queue_market_operation(MarketOperation::GetMarket);
             self.stream.renew_anchor_if_due(&mut self.control, now);
         }
@@ -282,7 +294,12 @@ impl Leader {
         if let (0, Some(replay)) = (self.unread_note_count, &mut self.predecessor_replay) {
             replay.subscribe_if_due(link);
         }
-        let may_recover = self.unread_note_count == 0 && self.predecessor_replay.is_none();
+        if self.unread_note_count == 0 {
+            self.identify_traders(store);
+        }
+        let may_recover = self.unread_note_count == 0
+            && self.lookup_trader_hashes.is_empty()
+            && self.predecessor_replay.is_none();
         if self.stream.needs_subscription() && may_recover {
             store.header.is_moved = false;
             self.marker_count = self.marker_count.wrapping_add(1);
@@ -308,7 +325,7 @@ impl Leader {
                     self.venue_day
                         .update_opening(&mut session.counters.venue_opening, link.get_wall_time());
                     channel.write_note_if_due(session, &mut recovery, true, now);
-                    channel.maintain_name(session, recovery.control, self.term);
+                    channel.maintain_name(session, recovery.control, self.term, true);
                     channel.extend_lease(id, recovery.control);
                     self.active_channels
                         .extend(channel.repeat_refused_page().then_some(id));
@@ -318,7 +335,7 @@ impl Leader {
             self.active_channels.retain(|&id| {
                 let channel = self.channels.get_mut(&id).expect("the channel exists");
                 let session = store.change_session(id);
-                channel.assign_trader(session, link.get_wall_time());
+                channel.maintain_name(session, recovery.control, self.term, false);
                 channel.limit_unsent_reports(session);
                 channel.cancel_if_disconnected(session);
                 channel.reject_canceled_requests(session, self.term_position, link);
@@ -356,7 +373,6 @@ impl Leader {
                 && store
                     .iter_sessions()
                     .all(|session| session.counters.is_unused()),
-            first_session: self.first_session,
         };
         self.control.queue_operation(ExtendedOperation::RenewLease {
             term: self.term,

@@ -206,24 +206,39 @@ fn converted_state_with_untagged_orders_takes_the_lease_back_from_its_standby() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the first trader's order is canceled")]
-fn known_issue_other_desk_with_the_same_id_cancels_the_orders_of_a_released_directory() {
-    let fixture = start_sample("gateway-0.3.0");
-    fixture.run("firm drop-copy 7 --off --firm 0");
-    write_sessions(&fixture, "gateway.toml", "client = 7", &["ALPHA"]);
-    let config = fixture.read_file("gateway.toml").replace("ALPHA", "OTHER");
-    write_private_file(&fixture, "gateway.toml", &config);
-    let mut gateway = fixture.spawn("gateway", "gateway.log");
-    wait_until("the gateway has started or failed", || {
-        gateway.0.try_wait().unwrap().is_some()
-            || fixture
-                .read_file("gateway.log")
-                .contains("acquired the lease")
-    });
-    assert!(
-        fixture.run("firm orders --firm 0").contains("REST"),
-        "known issue: the first trader's order is canceled"
-    );
+fn other_desk_with_the_same_id_cancels_no_order_of_a_released_directory() {
+    for (sample_name, expected) in [
+        ("gateway-0.2.0", "has not recorded its traders"),
+        ("gateway-0.3.0", "has none of the configured sessions"),
+    ] {
+        let fixture = start_sample(sample_name);
+        fixture.run("firm drop-copy 7 --off --firm 0");
+        write_sessions(&fixture, "gateway.toml", "client = 7", &["ALPHA"]);
+        let config = fixture.read_file("gateway.toml").replace("ALPHA", "OTHER");
+        write_private_file(&fixture, "gateway.toml", &config);
+        fixture.expect_failure("gateway", expected);
+        assert_contains(&fixture.run("firm orders --firm 0"), "REST");
+    }
+}
+
+#[test]
+fn key_is_replaced_at_the_upgrade_if_a_claim_or_a_revocation_shows_the_same_desk() {
+    for (sample_name, is_revoked) in [
+        ("gateway-0.2.0", true),
+        ("gateway-0.3.0", true),
+        ("gateway-0.3.0", false),
+    ] {
+        let fixture = start_sample(sample_name);
+        fixture.run("firm drop-copy 7 --off --firm 0");
+        if is_revoked {
+            fixture.run("firm revoke 0 --successor 7 --firm 0");
+        }
+        let (_gateway, port) = start_sessions(&fixture, "client = 7", &["ALPHA"]);
+        let mut trader = SocketTrader::log_on(port, "ALPHA", 6);
+        for expected in ["35=A", "150=F|14=1", "150=F|14=3", "150=4|11=rest"] {
+            trader.expect_message(expected);
+        }
+    }
 }
 
 #[test]
@@ -353,8 +368,7 @@ fn known_issue_directory_of_state_version_3_serves_whichever_trader_has_the_id()
 }
 
 #[test]
-#[should_panic(expected = "known issue: another trader is served")]
-fn known_issue_directory_of_state_version_4_serves_a_trader_that_had_another_id() {
+fn trader_that_had_another_id_gets_no_reports_of_a_directory_of_state_version_4() {
     let fixture = start_sample("gateway-0.3.0");
     let port = write_sessions(&fixture, "gateway.toml", "", &["BETA"]);
     let config = fixture.read_file("gateway.toml").replace("BETA", "OTHER");
@@ -364,24 +378,30 @@ fn known_issue_directory_of_state_version_4_serves_a_trader_that_had_another_id(
     drop(gateway);
     fs::remove_file(fixture.get_path("gateway.log")).unwrap();
 
-    assert!(
-        !log_on_other_trader(&fixture, 1).contains("accepted a logon"),
-        "known issue: another trader is served"
+    assert_contains(
+        &log_on_other_trader(&fixture, 1),
+        "may not serve the session",
     );
+
+    let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 6);
+    trader.expect_message("35=A");
+    trader.expect_message("150=F|11=rest|14=1");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the unchanged trader is refused")]
-fn known_issue_new_gateway_comp_id_at_the_upgrade_refuses_traders_with_orders() {
+fn new_gateway_comp_id_at_the_upgrade_keeps_the_traders_and_their_orders() {
     let fixture = start_sample("gateway-0.3.0");
     let (_gateway, port) = start_sessions(&fixture, "comp_id = 'VENUE'", &["ALPHA"]);
     let mut trader = SocketTrader::connect(port, "ALPHA", 6);
     trader.target_comp_id = "VENUE";
     trader.send_message("A 98=0|108=0|554=secret");
-    assert!(
-        !wait_for_logon_result(&fixture).contains("may not serve the session"),
-        "known issue: the unchanged trader is refused"
-    );
+    for expected in ["35=A", "150=F|14=1", "150=F|14=3"] {
+        trader.expect_message(expected);
+    }
+    trader
+        .send_message("F 11=end|41=rest|55=REST|54=2")
+        .expect_message("150=4");
 }
 
 /// Gives ALPHA's id to another trader, who sends a Logon. Returns the log of the gateway, which has ended.
