@@ -36,7 +36,7 @@ pub struct LeaseNote {
     pub is_released: bool,
     /// No trader has logged on to any session of the holder.
     pub is_unused: bool,
-    /// No current state from another key has held the lease.
+    /// No current state from another key, and none of release 0.1.0, has held the lease.
     pub lacks_moved_state: bool,
 }
 
@@ -82,6 +82,11 @@ pub fn is_retired_lease(lease: &Lease) -> bool {
 /// Returns whether the holder of `lease` has served no trader, so that a converted or moved state may take it at once.
 pub fn is_unused_lease(lease: &Lease) -> bool {
     LeaseNote::from_lease(lease).is_unused
+}
+
+/// Returns whether only gateways that began with an empty directory have held `lease`, and none has retired its key.
+pub fn is_lease_of_new_state(lease: &Lease) -> bool {
+    LeaseNote::from_lease(lease).lacks_moved_state && !is_retired_lease(lease)
 }
 
 /// Returns the operation that begins the term after `lease`, for the state directory with `lineage`. With a
@@ -429,6 +434,12 @@ fn begin_term(
     random: &mut StdRng,
 ) -> Term {
     let is_move_stale = is_move_stale(store);
+    // A moved or a converted state has had a Logon before its first term.
+    let is_imported = store.header.is_moved
+        || store.header.term == 0
+            && store
+                .iter_sessions()
+                .any(|session| session.counters.has_logged_on);
     let header = &mut store.header;
     tracing::info!(term = lease.term, "acquired the lease");
     header.term = lease.term;
@@ -436,7 +447,7 @@ fn begin_term(
     header.lineage.holder = draw_holder(random);
     Term {
         number: lease.term,
-        lacks_moved_state: (!header.is_moved || is_move_stale)
+        lacks_moved_state: (!is_imported || is_move_stale)
             && (lease.term == 1 || LeaseNote::from_lease(lease).lacks_moved_state),
         position,
         was_retired,

@@ -38,7 +38,8 @@ use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
     CONTROL_SESSION, create_acquisition, create_term_marker, draw_candidate_session,
-    is_marker_of_later_term, is_own_lease, is_retired_lease, is_unused_lease,
+    is_lease_of_new_state, is_marker_of_later_term, is_own_lease, is_retired_lease,
+    is_unused_lease,
 };
 pub use self::identity::{create_name_lookups, is_other_trader};
 use self::leader::Leader;

@@ -65,6 +65,11 @@ impl SessionNote {
         note.filter(|_| !tag.as_bytes().is_empty())
     }
 
+    /// Returns whether a gateway of release 0.3.0 or later has written it, and knew of no conversion or change of key.
+    pub fn may_precede_conversion(&self) -> bool {
+        self.control_epoch.is_some() && self.key_change_time.is_none()
+    }
+
     /// Returns whether the control session has had another epoch between this note and `epoch`. A reinstatement and each
     /// refusal at a limit begin one, and in both cases requests may have been refused without a note.
     fn may_lack_refusals(&self, epoch: Option<Epoch>) -> bool {

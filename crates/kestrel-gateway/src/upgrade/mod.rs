@@ -30,9 +30,10 @@ use crate::blocking::{BlockingLink, CaughtUpEvents};
 use crate::handover::{build_indexes, connect_old_client, may_be_revoked, select_error};
 use crate::journal::OpenedJournal;
 use crate::link::ClusterLink;
-use crate::store::Header;
+use crate::store::{Header, SessionStore};
 use crate::trading::{
-    SessionNote, create_acquisition, get_event_session, is_own_lease, is_unused_lease,
+    OrderIndex, SessionNote, SessionOrders, create_acquisition, get_event_session,
+    is_lease_of_new_state, is_own_lease, is_unused_lease,
 };
 use crate::{GatewayConfig, GatewayError, Store};
 
@@ -107,19 +108,25 @@ pub fn convert_released_states<L: ClusterLink>(
         }
         result => result?,
     };
-    for state in &mut states {
-        remove_served_sessions(state, config.client, &mut link)?;
-    }
     let needs_transfer = own_state.is_some() && client != config.client;
+    let may_merge =
+        own_state.is_some() && !needs_transfer && is_lease_of_new_state(&link.read_lease()?);
+    for state in &mut states {
+        remove_served_sessions(state, config.client, may_merge, &mut link)?;
+    }
     let mut is_transfer_resumed = false;
     if let Some(state) = own_state {
         if state.sessions.is_empty() {
             return Ok(());
         }
-        is_transfer_resumed = check_state_is_current(&state, config, &mut link)?;
+        let later_uses = check_state_is_current(&state, config, may_merge, &mut link)?;
+        is_transfer_resumed = later_uses.contains(&LaterUse::Transfer(config.client));
         check_sessions_are_unused(&missing_ids, config, &mut link)?;
         if !needs_transfer {
-            acquire_first_lease(&state, &mut store.header, config, &mut link)?;
+            let has_standby = later_uses
+                .iter()
+                .any(|later_use| matches!(later_use, LaterUse::Standby(_)));
+            acquire_first_lease(&state, &mut store.header, config, has_standby, &mut link)?;
         }
         states.push(state);
     }
@@ -133,7 +140,7 @@ pub fn convert_released_states<L: ClusterLink>(
         moved = BlockingLink::open(connect(config.client)?, config.client)?.read_events(cursor)?;
     }
     for state in states {
-        convert_sessions(state, store, &mut link, &moved)?;
+        convert_sessions(state, store, &mut link, &moved, may_merge)?;
     }
     let start_cursor = resumed_cursor
         .map(|_| moved.end_cursor)
@@ -178,20 +185,34 @@ enum LaterUse {
     None,
     /// It has begun to move the orders to this client.
     Transfer(ClientId),
+    /// It has served the trader without this state. The trader has confirmed its reports before the cursor.
+    Standby(Cursor),
     Served,
 }
 
+impl LaterUse {
+    fn permits_conversion(&self, client: ClientId) -> bool {
+        matches!(self, Self::None | Self::Standby(_)) || *self == Self::Transfer(client)
+    }
+}
+
+/// `may_merge` states that no converted state has held the key's lease.
 fn read_later_use(
     id: SessionId,
+    may_merge: bool,
     link: &mut BlockingLink<impl ClusterLink>,
 ) -> Result<LaterUse, GatewayError> {
     let OperationResult::Note(tag) = link.execute_control(&ExtendedOperation::GetNote(id))? else {
         unreachable!("the book never rejects GetNote");
     };
-    Ok(match parse_transfer_note(&tag) {
-        Some(client) => LaterUse::Transfer(client),
-        None if SessionNote::from_tag(&tag).is_none_or(|note| note.is_unused) => LaterUse::None,
-        None => LaterUse::Served,
+    let note = SessionNote::from_tag(&tag).filter(|note| !note.is_unused);
+    Ok(match (parse_transfer_note(&tag), note) {
+        (Some(client), _) => LaterUse::Transfer(client),
+        (None, None) => LaterUse::None,
+        (None, Some(note)) if may_merge && note.may_precede_conversion() => {
+            LaterUse::Standby(note.cursor)
+        }
+        (None, Some(_)) => LaterUse::Served,
     })
 }
 
@@ -199,11 +220,11 @@ fn read_later_use(
 fn remove_served_sessions(
     state: &mut State,
     client: ClientId,
+    may_merge: bool,
     link: &mut BlockingLink<impl ClusterLink>,
 ) -> Result<(), GatewayError> {
     for session in std::mem::take(&mut state.sessions) {
-        if [LaterUse::None, LaterUse::Transfer(client)].contains(&read_later_use(session.id, link)?)
-        {
+        if read_later_use(session.id, may_merge, link)?.permits_conversion(client) {
             state.sessions.push(session);
         } else {
             tracing::warn!(session = %session.id, "another gateway has served the session since; ignoring its state of release 0.1.0");
@@ -212,30 +233,30 @@ fn remove_served_sessions(
     Ok(())
 }
 
-/// Fails if another gateway has taken a session of `state`. Returns whether an earlier start has begun to move its orders.
+/// Fails if another gateway has taken a session of `state`. Returns the later use of each session.
 fn check_state_is_current(
     state: &State,
     config: &GatewayConfig,
+    may_merge: bool,
     link: &mut BlockingLink<impl ClusterLink>,
-) -> Result<bool, GatewayError> {
-    let mut is_transfer_resumed = false;
+) -> Result<Vec<LaterUse>, GatewayError> {
+    let mut later_uses = Vec::new();
     for id in state.sessions.iter().map(|session| session.id) {
-        let problem = match read_later_use(id, link)? {
-            LaterUse::None => continue,
-            LaterUse::Transfer(client) if client == config.client => {
-                is_transfer_resumed = true;
+        let problem = match read_later_use(id, may_merge, link)? {
+            later_use if later_use.permits_conversion(config.client) => {
+                later_uses.push(later_use);
                 continue;
             }
             LaterUse::Transfer(client) => format!(
                 "some orders of session {id} may have moved to client {client}; start the gateway with client = {client}"
             ),
-            LaterUse::Served => format!(
+            _ => format!(
                 "another gateway has served session {id} since release 0.1.0 wrote this state; reconcile its fills with `kestrel audit export`, and start this gateway with an empty state_directory"
             ),
         };
         return Err(GatewayError::from_problem(&config.state_directory, problem));
     }
-    Ok(is_transfer_resumed)
+    Ok(later_uses)
 }
 
 /// Refuses to serve a session without its state, because no report could name its orders.
@@ -269,16 +290,20 @@ fn set_first_holder(state: &State, header: &mut Header) {
 }
 
 /// Of several gateways that have shared the key, one gets its lease. The others stop before they change a file.
+///
+/// `has_standby` states that the holder has served a session of `state` without it, and so yields.
 fn acquire_first_lease(
     state: &State,
     header: &mut Header,
     config: &GatewayConfig,
+    has_standby: bool,
     link: &mut BlockingLink<impl ClusterLink>,
 ) -> Result<(), GatewayError> {
     set_first_holder(state, header);
     loop {
         let lease = link.read_lease()?;
-        if !is_own_lease(&lease, header) && !is_unused_lease(&lease) {
+        let yields = is_unused_lease(&lease) || has_standby && is_lease_of_new_state(&lease);
+        if !is_own_lease(&lease, header) && !yields {
             let problem = format!(
                 "another gateway now trades as client {}; add these sessions to that gateway, or give this one its own client",
                 config.client
@@ -302,7 +327,7 @@ fn convert_revoked_state(
     link: &mut BlockingLink<impl ClusterLink>,
 ) -> Result<(), GatewayError> {
     store.header.client = Some(client);
-    convert_sessions(state, store, link, &CaughtUpEvents::default())?;
+    convert_sessions(state, store, link, &CaughtUpEvents::default(), false)?;
     for (id, index) in build_indexes(store) {
         if index.has_open_orders() && !store.change_session(id).counters.has_missed_events {
             return Err(GatewayError::RevokedOrdersRest(client));
@@ -335,6 +360,7 @@ fn convert_sessions(
     store: &mut Store,
     link: &mut BlockingLink<impl ClusterLink>,
     moved: &CaughtUpEvents,
+    may_merge: bool,
 ) -> Result<(), GatewayError> {
     let ids: Vec<_> = state.sessions.iter().map(|session| session.id).collect();
     let predecessor = store.header.client.filter(|client| *client != link.client);
@@ -349,6 +375,22 @@ fn convert_sessions(
             None => link.read_events(cursor)?,
         };
         store.header.cursor.get_or_insert(caught_up.end_cursor);
+    }
+
+    let mut standby_sessions = BTreeMap::new();
+    for &id in ids.iter().filter(|_| may_merge) {
+        if let LaterUse::Standby(cursor) = read_later_use(id, may_merge, link)? {
+            standby_sessions.insert(id, (cursor, Vec::new()));
+        }
+    }
+    // Like a moved state, it then learns the standby's decisions from the notes, and demands a sequence reset.
+    store.header.is_moved |= !standby_sessions.is_empty();
+    for (cursor, event) in &caught_up.events {
+        if let EventKind::OrderUpdate(update) = &event.kind
+            && let Some((_, updates)) = standby_sessions.get_mut(&update.session)
+        {
+            updates.push((*cursor, event.clone()));
+        }
     }
 
     let mut events = BTreeMap::<_, Vec<_>>::new();
@@ -368,15 +410,32 @@ fn convert_sessions(
             events.remove(&id).unwrap_or_default(),
             now,
         );
-        store.counters.applied_cursor = caught_up.end_cursor;
         // The events of that release have no ClOrdIDs, so no other gateway can rebuild these reports and orders.
         store.counters.irreplaceable_end_index = store.counters.next_message_index;
         store.counters.key_change_time = Some(now);
+        if let Some((reported_cursor, updates)) = standby_sessions.remove(&id) {
+            apply_standby_updates(store, reported_cursor, updates);
+        }
+        store.counters.applied_cursor = caught_up.end_cursor;
         if caught_up.has_gap || moved.has_gap {
             store.declare_events_missed();
         }
     }
     Ok(())
+}
+
+/// Adds the orders that a standby has entered, and reports their updates from `reported_cursor` on.
+fn apply_standby_updates(
+    store: &mut SessionStore,
+    reported_cursor: Cursor,
+    updates: Vec<(Cursor, Event)>,
+) {
+    store.counters.reported_cursor = reported_cursor;
+    let index = &mut OrderIndex::build(store);
+    let mut orders = SessionOrders { store, index };
+    for (cursor, event) in updates {
+        orders.apply_event(cursor, event);
+    }
 }
 
 /// Call it once the converted state is durable.

@@ -116,7 +116,7 @@ fn standby_that_starts_before_the_conversion_yields_to_it() {
 }
 
 #[test]
-fn conversion_is_refused_once_a_standby_has_served_the_trader() {
+fn conversion_keeps_its_orders_and_those_of_a_standby_that_has_served_the_trader() {
     let fixture = start_sample("shared-key");
     let (_standby, port) = start_active_gateway(&fixture, "");
     let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
@@ -124,8 +124,48 @@ fn conversion_is_refused_once_a_standby_has_served_the_trader() {
     trader
         .send_message("D 11=new|55=NEW|54=1|38=1|40=2|44=1")
         .expect_message("150=0");
-    write_sessions(&fixture, "gateway.toml", ALPHA_DIRECTORY, &["ALPHA"]);
-    fixture.expect_failure("gateway", "has served session 1");
+    drop(trader);
+    fixture.run("order sell NEW 1 --price 1 --client 1");
+
+    let (_gateway, port) = start_sessions(&fixture, ALPHA_DIRECTORY, &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    for expected in [
+        "35=A|34=1",
+        "150=F|11=rest|14=1",
+        "150=F|11=rest|14=3",
+        "150=0|11=new|97=Y",
+        "150=F|11=new|97=Y",
+    ] {
+        trader.expect_message(expected);
+    }
+    trader
+        .send_message("D 97=Y|11=new|55=NEW|54=1|38=1|40=2|44=1")
+        .expect_message("150=I|11=new|39=2");
+    trader
+        .send_message("F 11=end|41=rest|55=ALPHA|54=2")
+        .expect_message("150=4|14=3");
+}
+
+#[test]
+fn backup_of_a_converted_directory_is_refused() {
+    for starts_standby_first in [false, true] {
+        let fixture = start_sample("shared-key");
+        fs::create_dir_all(fixture.get_path("backups/alpha")).unwrap();
+        for entry in fs::read_dir(fixture.get_path("alpha-state")).unwrap() {
+            let entry = entry.unwrap();
+            let path = fixture.get_path("backups/alpha").join(entry.file_name());
+            fs::copy(entry.path(), path).unwrap();
+        }
+        if starts_standby_first {
+            let (_standby, port) = start_active_gateway(&fixture, "");
+            SocketTrader::log_on(port, "ALPHA", 1).expect_message("35=A");
+        }
+        drop(start_active_gateway(&fixture, ALPHA_DIRECTORY));
+
+        let settings = "state_directory = 'backups/alpha'";
+        write_sessions(&fixture, "gateway.toml", settings, &["ALPHA"]);
+        fixture.expect_failure("gateway", "has served session 1");
+    }
 }
 
 #[test]
