@@ -1,12 +1,11 @@
 # A later opening frees the morning's ClOrdIDs
 
 - **Found by:** A model that followed the manual as a user.
-- **Symptom:** After five firms moved the opening to 10:00, an order that had filled at 09:59 was unknown.
+- **Symptom:** After five firms moved the opening to 10:00, an order that had filled at 09:59 was unknown, and its ClOrdID was accepted again.
 - **Cause:** The day's start was computed from the current schedule.
-- **Fix:** The session and its note keep the first opening that a gateway has seen for the trading date. If no gateway of the key ran between the
-  opening and the change, the new opening still counts.
-- **Test:** `later_opening_of_the_same_trading_date_frees_no_name`.
-- **Cost:** Gateway state version 5.
-- **Open:** In that case an order with fills gets 380=0 instead of "unknown", but its ClOrdID is accepted again, because the cluster does not serve
-  the earlier opening: `known_issue_later_opening_frees_names_if_no_gateway_has_seen_the_first`. Keeping every name since the previous close would
-  refuse yesterday's ClOrdIDs before each half day.
+- **Fix:** The book keeps the first opening of the latest trading date, and the gateway reads it with `GetFirstOpening`. The session and its note
+  keep it too.
+- **Failed attempt:** Keeping only the first opening that a gateway had seen. That missed a day on which no gateway ran before the change.
+- **Tests:** `later_opening_of_the_same_trading_date_frees_no_name`, `later_opening_frees_no_name_although_no_gateway_has_seen_the_first`.
+- **Cost:** Gateway state version 5, one more operation in rules version 4, and one more read each second. The book does not know of a change of
+  hours that preceded the upgrade on the same day. An order with fills from before the new opening then gets 380=0.

@@ -1,9 +1,10 @@
-# A new `comp_id` of the gateway at the upgrade refuses traders (open)
+# A new `comp_id` of the gateway at the upgrade refuses traders
 
 - **Found by:** A model that tested salvages and the upgrade.
-- **Symptom:** If the first start after 0.3.0 has another top-level `comp_id`, a trader with an open order cannot log on.
-- **Cause:** The [fix for a reassigned id](bug-id-reassigned-at-the-upgrade.md) takes a new session name for a new trader. The name hashes both
-  CompIDs, and a state of 0.3.0 has only the position of its claim, so the gateway cannot tell which of them has changed.
-- **Fix:** None. The earlier fix stays, because without it another trader gets the fills. The error now gives the remedy: start once with the
-  previous `comp_id`.
-- **Test:** `known_issue_new_gateway_comp_id_at_the_upgrade_refuses_traders_with_orders`.
+- **Symptom:** If the first start after 0.3.0 had another top-level `comp_id`, a trader with an open order could not log on.
+- **Cause:** A name hashes both CompIDs, so the [fix for a reassigned id](bug-id-reassigned-at-the-upgrade.md) took a new name for a new trader.
+- **Fix:** The gateway also [looks up](bug-renumbered-trader-gets-other-fills.md) each trader's name under the default `comp_id`.
+- **Test:** `new_gateway_comp_id_at_the_upgrade_keeps_the_traders_and_their_orders`.
+- **Open:** If the previous `comp_id` was not the default, nothing stores it. The state and the cluster then look as if the trader had changed, so it
+  is refused while the session has an order or an unconfirmed report. Nothing is claimed or lost, and the log gives the remedy:
+  `known_issue_gateway_comp_id_that_was_not_the_default_cannot_change_at_the_upgrade`.

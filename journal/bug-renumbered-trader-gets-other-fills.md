@@ -1,9 +1,13 @@
-# A trader that moves to another's id at the upgrade gets its fills (open)
+# A trader that moves to another's id at the upgrade gets its fills
 
 - **Found by:** A model that tested salvages and the upgrade.
 - **Symptom:** The first start after 0.3.0 gave an existing trader the `id` of a removed one. It got that one's fill, and canceled its order.
-- **Cause:** `is_renamed_by` notices only a name that the firm has never claimed.
-- **Fix:** None, and none was built. To count every unknown previous holder as a change of trader would also refuse a trader whose name returns
-  from another key, and skip the recovery that keeps its resends from executing twice. A comparison with the claims of the directory's other sessions
-  would cover the reported case, but not a trader from another gateway. Start once with the previous sessions.
-- **Test:** `known_issue_directory_of_state_version_4_serves_a_trader_that_had_another_id`.
+- **Cause:** The gateway judged by the result of a claim, which showed a change of trader only for a name that the firm had never claimed.
+- **Fix:** Before any claim, `FindSessionName` reads the claim of each configured trader. A session belongs to the trader whose claim, or the one
+  before it, has the session's stored position. Every other trader counts as another one.
+- **Found with it:** A refused trader claimed its name. That released the owner's name while its orders rested, and could void its sequence numbers.
+  A name is now claimed only once the session can be given to its trader.
+- **Tests:** `trader_that_had_another_id_gets_no_reports_of_a_directory_of_state_version_4`,
+  `refused_trader_takes_neither_the_name_nor_the_sequences_of_the_owner_of_its_id`.
+- **Cost:** One more operation in rules version 4, and one more round trip before a session is ready. A trader whose name has had two other holders
+  since needs an unused `id`, if the old session has an unconfirmed report.

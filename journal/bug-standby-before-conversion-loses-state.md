@@ -3,8 +3,10 @@
 - **Found by:** a model that tested administration and upgrades.
 - **Symptom:** A fill of 30 was never reported, and the order could not be canceled.
 - **Cause:** Any note counted as proof that another gateway had served the session.
-- **Fix:** The conversion takes the lease from a standby on which no trader has logged on. Otherwise it stops with an error, and keeps its files.
-- **Test:** `standby_that_starts_before_the_conversion_yields_to_it`, and `conversion_is_refused_once_a_standby_has_served_the_trader`.
-- **Cost:** A restored backup of a 0.1.0 directory is refused, instead of being ignored.
-
-Merging a 0.1.0 state with a standby that has served the trader was not attempted: the cluster cannot tell that state from an old backup.
+- **Fix:** The conversion takes the lease from the standby. If a trader has logged on there, it adds the standby's orders from their events, and
+  then continues like a state that has moved from another key. The trader has already given up the old sequence numbers, and resets them.
+- **Wrong guess:** That the cluster cannot tell this state from an old backup, so that the conversion must stop with an error. The lease's note
+  shows whether a converted state has ever held it, and a session's note has the time of its conversion.
+- **Tests:** `standby_that_starts_before_the_conversion_yields_to_it`,
+  `conversion_keeps_its_orders_and_those_of_a_standby_that_has_served_the_trader`, `backup_of_a_converted_directory_is_refused`.
+- **Cost:** A restored backup of a converted directory is refused, instead of being ignored. So is a directory whose standby was of 0.2.0 or 0.3.0.

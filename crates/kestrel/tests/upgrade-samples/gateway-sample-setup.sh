@@ -43,7 +43,7 @@ kill_gateway() {
 
 send_message() { # TYPE NUMBER FIELDS
   local body message sum
-  body="35=$1|34=$2|49=$sender|52=$(date -u +%Y%m%d-%T)|56=KESTREL|$3|"
+  body="35=$1|34=$2|49=$sender|52=$(date -u +%Y%m%d-%T)|56=${gateway_comp_id:-KESTREL}|$3|"
   message=$(printf '8=FIX.4.4|9=%d|%s' ${#body} "$body" | tr '|' '\001')
   sum=$(printf %s "$message" | od -An -v -tu1 | awk '{ for (i = 1; i <= NF; i++) sum += $i } END { print sum % 256 }')
   printf '%s10=%03d\001' "$message" "$sum" >&3

@@ -444,6 +444,35 @@ fn new_gateway_comp_id_at_the_upgrade_keeps_the_traders_and_their_orders() {
         .expect_message("150=4");
 }
 
+#[test]
+#[should_panic(expected = "known issue: the unchanged trader is refused")]
+fn known_issue_gateway_comp_id_that_was_not_the_default_cannot_change_at_the_upgrade() {
+    let fixture = start_sample("named-gateway");
+    let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let _trader = SocketTrader::log_on(port, "ALPHA", 3);
+    assert!(
+        !wait_for_logon_result(&fixture).contains("may not serve the session"),
+        "known issue: the unchanged trader is refused"
+    );
+}
+
+#[test]
+fn trader_that_is_refused_for_a_new_gateway_comp_id_loses_nothing() {
+    let fixture = start_sample("named-gateway");
+    let (gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let _refused = SocketTrader::log_on(port, "ALPHA", 3);
+    wait_for_logon_result(&fixture);
+    drop(gateway);
+
+    drop(start_active_gateway(&fixture, "comp_id = 'DESK'"));
+    let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 3);
+    trader.expect_message("35=A");
+    trader
+        .send_message("H 11=rest|54=2")
+        .expect_message("150=I|39=0");
+}
+
 /// Gives ALPHA's id to another trader, who sends a Logon. Returns the log of the gateway, which has ended.
 fn log_on_other_trader(fixture: &Fixture, logon_number: u64) -> String {
     let port = write_sessions(fixture, "gateway.toml", "", &["ALPHA"]);
