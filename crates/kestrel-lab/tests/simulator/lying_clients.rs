@@ -1,12 +1,15 @@
 //! A client that lies. It must not disturb another client or make a correct primary look faulty.
 
-use kestrel_lab::simulator::{ClientMisbehaviour, Counter, World};
+use kestrel_lab::simulator::{ClientMisbehaviour, Configuration, Counter, World};
 use kestrel_node::node::RejectionKind;
 use kestrel_protocol::crypto::{
     Digest, Ed25519Verifier, PublicKey, SecretKey, Signature, SignatureCheck, Signer, Verifier,
 };
+use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::message::peer::PeerMessage;
 
+use crate::raw_client::{attach_macs, create_submission, encode_open};
 use crate::support::*;
 
 /// Runs the load with client 1 lying, and requires that the run reaches `counter`.
@@ -126,4 +129,32 @@ fn single_and_batched_ed25519_verification_agree_on_a_small_order_signature() {
         assert!(Ed25519Verifier.verify_all(&[ambiguous]));
         assert!(Ed25519Verifier.verify_all(&[correct, ambiguous]));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backups have voted for an invalid signature")]
+fn known_issue_lying_primary_orders_valid_macs_with_a_bad_signature() {
+    let mut world = World::start(Configuration::new(7)).unwrap();
+    let (primary, backup) = (world.get_primary(), get_backup(&world, 1));
+    world.mark_faulty(primary);
+    let client = ClientId(1);
+    let signed = create_submission(&world, client, 1, encode_open()).envelope;
+    let envelope = Envelope::from((
+        *signed.get_header(),
+        signed.get_body().clone(),
+        Signature([7; 64]),
+    ));
+    let macs = attach_macs(&world, envelope.clone()).macs;
+
+    let mut content = create_next_batch(&world, world.get_wall_time());
+    content.envelopes.push(envelope);
+    let mut proposal = create_proposal(&world, content);
+    proposal.macs = vec![macs[backup]];
+    let point = proposal.header.body.compute_point();
+    world.inject_message(primary, backup, PeerMessage::Proposal(proposal));
+    world.run_for(to_duration(20)).unwrap();
+    assert!(
+        world.get_synced_state(backup).tip != point,
+        "known issue: the backups have voted for an invalid signature"
+    );
 }

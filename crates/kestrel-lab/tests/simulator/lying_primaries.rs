@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::{
-    Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
+    Configuration, Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };
 use kestrel_node::effect::Suspicion;
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ReplicaId, RulesVersion};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::trace::Trace;
 
+use crate::raw_client::{create_submission, encode_open};
 use crate::support::*;
 
 /// Longest time, in the simulation, for which an unfair primary may stay.
@@ -279,4 +281,28 @@ fn proposal_with_an_invalid_signature_gets_no_vote() {
         assert!(world.get_count(Counter::Suspected(Suspicion::InvalidProposal)) > 0);
         Ok(())
     });
+}
+
+#[test]
+fn backup_votes_for_no_proposal_with_a_trace_of_another_envelope() {
+    let (client, nonce) = (ClientId(1), 1);
+    for (traced_client, traced_nonce) in [(client, nonce), (ClientId(0), nonce), (client, 2)] {
+        let mut world = World::start(Configuration::new(7)).unwrap();
+        let (primary, backup) = (world.get_primary(), get_backup(&world, 1));
+        world.mark_faulty(primary);
+        let mut content = create_next_batch(&world, world.get_wall_time());
+        (content.envelopes).push(create_submission(&world, client, nonce, encode_open()).envelope);
+        let mut proposal = create_proposal(&world, content);
+        proposal
+            .traces
+            .push((traced_client, Trace::new(traced_nonce)));
+        let point = proposal.header.body.compute_point();
+
+        world.inject_message(primary, backup, PeerMessage::Proposal(proposal));
+        world.run_for(to_duration(20)).unwrap();
+        assert_eq!(
+            world.get_synced_state(backup).tip == point,
+            (traced_client, traced_nonce) == (client, nonce)
+        );
+    }
 }

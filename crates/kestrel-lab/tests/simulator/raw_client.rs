@@ -39,7 +39,12 @@ pub fn create_submission(world: &World, client: ClientId, nonce: u64, body: Vec<
         needs_receipt: false,
     };
     let envelope = Envelope::sign(header, body.into(), cluster, &key);
+    attach_macs(world, envelope)
+}
 
+pub fn attach_macs(world: &World, envelope: Envelope) -> Submission {
+    let (cluster, client) = (world.get_cluster(), envelope.get_client());
+    let key = create_client_key(client);
     let macs = cluster.iter_replicas().map(|id| {
         let secret = key
             .derive_shared_secret(&cluster.get_replica_key(id).unwrap())

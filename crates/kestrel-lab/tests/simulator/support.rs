@@ -150,6 +150,19 @@ pub fn create_next_batch(world: &World, timestamp: Timestamp) -> BatchContent {
 
 /// Sends `nodes` a proposal of the primary, which must be marked as faulty. Returns the proposed history.
 pub fn inject_proposal(world: &mut World, nodes: &[usize], content: BatchContent) -> HistoryPoint {
+    let proposal = create_proposal(world, content);
+    for node in nodes {
+        world.inject_message(
+            world.get_primary(),
+            *node,
+            PeerMessage::Proposal(proposal.clone()),
+        );
+    }
+    proposal.header.body.compute_point()
+}
+
+/// Returns a proposal of `content` that the current primary has signed.
+pub fn create_proposal(world: &World, content: BatchContent) -> Proposal {
     let primary = world.get_primary();
     let batch = Arc::new(Batch::from(content));
     let header = ProposalHeader {
@@ -157,19 +170,14 @@ pub fn inject_proposal(world: &mut World, nodes: &[usize], content: BatchContent
         parent: batch.parent,
         batch_digest: batch.get_digest(),
     };
-    let proposal = Proposal {
+    Proposal {
         header: world.sign_as(primary, header),
         // The backups fall back on the signatures.
         macs: vec![Mac::default(); batch.envelopes.len()],
         batch,
         traces: Vec::new(),
         local: Default::default(),
-    };
-
-    for node in nodes {
-        world.inject_message(primary, *node, PeerMessage::Proposal(proposal.clone()));
     }
-    header.compute_point()
 }
 
 pub fn list_backups(world: &World) -> Vec<usize> {

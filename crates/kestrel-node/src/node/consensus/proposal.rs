@@ -13,11 +13,11 @@ use crate::node::Rejection;
 use crate::node::outbox::{Outbox, Target};
 use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
 use kestrel_protocol::crypto::Mac;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence};
 use kestrel_protocol::message::consensus::{Equivocation, ProposalHeader, Statement};
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::signed::Signed;
-use kestrel_protocol::trace::Stage;
+use kestrel_protocol::trace::{Stage, Trace};
 
 /// The primary pauses once its tip is this much later than its certificate. Batch time then stops during an outage,
 /// which the application sees as one step, and not as time in which its clients were silent.
@@ -47,6 +47,15 @@ impl ReceivedProposal {
             traces: ProposalTraces::default(),
         }
     }
+}
+
+/// Returns whether each trace names another envelope of `batch`, in their order. A trace is sent to its client and uses
+/// that firm's budget for answers.
+fn are_traces_of_batch(traces: &[(ClientId, Trace)], batch: &Batch) -> bool {
+    let mut headers = batch.envelopes.iter().map(|envelope| envelope.get_header());
+    traces.iter().all(|(client, trace)| {
+        headers.any(|header| (header.client, header.nonce) == (*client, trace.nonce))
+    })
 }
 
 impl Consensus {
@@ -159,7 +168,7 @@ impl Consensus {
         if batch.parent != header.body.parent
             || batch.get_digest() != header.body.batch_digest
             || macs.len() != batch.envelopes.len()
-            || traces.len() > batch.envelopes.len()
+            || !are_traces_of_batch(&traces, &batch)
             || !self.is_within_size_limit(&batch)
         {
             self.halt_view(Suspicion::InvalidProposal, outbox);
