@@ -318,6 +318,14 @@ impl Channel {
                 .counters
                 .running_mass_cancel
                 .map(|running| running.request_key);
+            // Another gateway may have executed one of them among the events that the rebuild has omitted.
+            if store.counters.forgotten_use.is_some() {
+                for (key, request) in Vec::from_iter(store.iter_rows::<PendingRequest>(..)) {
+                    if ![running_key, self.index.required_mass_cancel_key].contains(&Some(key)) {
+                        self.get_orders(store).abandon_request(&request);
+                    }
+                }
+            }
             self.get_orders(store)
                 .reject_pending_requests(BusinessRejection::MaybeRefused, running_key);
         }

@@ -14,6 +14,7 @@ use kestrel_protocol::stream::HistoryId;
 use serde::{Deserialize, Serialize};
 
 use super::control::{ControlSession, RecoveryContext};
+use crate::schedule::SequenceDay;
 use crate::store::{Coverage, Decisions, SessionStore, Table};
 
 /// MsgSeqNums that a note reserves beyond the known messages. A new note is written when half of them are used. The
@@ -212,6 +213,8 @@ pub struct NoteWriter {
     first_unconfirmed_index: u64,
     /// The [`Decisions::refusal_time`] of the latest note that the cluster has stored.
     stored_refusal_time: Timestamp,
+    /// Its [`Decisions::sequence_day`].
+    stored_sequence_day: Option<SequenceDay>,
     /// The gateway is stopping, and sends no further message.
     is_releasing: bool,
 }
@@ -219,6 +222,12 @@ pub struct NoteWriter {
 impl NoteWriter {
     pub fn has_written_note(&self) -> bool {
         self.latest_note.is_some()
+    }
+
+    /// Returns whether requests must wait for the note with their day. Without it, a takeover would begin that day again,
+    /// and free their ClOrdIDs.
+    pub fn delays_requests(&self, store: &SessionStore, control: &ControlSession) -> bool {
+        self.stored_sequence_day != store.counters.decisions.sequence_day && !control.is_refused
     }
 
     /// Makes the next note reserve no unused MsgSeqNum. Returns whether the cluster has that note.
@@ -312,6 +321,7 @@ impl NoteWriter {
         let note = self.latest_note.expect("a write is in flight");
         self.is_in_flight = false;
         self.stored_refusal_time = note.decisions.refusal_time;
+        self.stored_sequence_day = note.decisions.sequence_day;
         store.coverage = Coverage {
             revision: store.coverage.revision.max(note.decisions.revision),
             reset_count: note.decisions.reset_count,

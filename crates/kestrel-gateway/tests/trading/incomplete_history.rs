@@ -291,3 +291,57 @@ fn moved_state_does_not_begin_a_day_that_another_gateway_has_begun() {
         world.send_message("H 11=today|54=1").expect_message("39=2");
     }
 }
+
+#[test]
+fn order_of_a_new_day_does_not_execute_before_the_note_of_that_day() {
+    let (mut world, _) = start_with_filled_order();
+    world.set_wall_time(NEXT_DAY);
+    world.get_cluster().delayed_session = Some(SessionId(3_999_999_000));
+    world
+        .send_message(&format!("D 11=today|{BUY}|38=1"))
+        .settle();
+    world.get_cluster().drop_submissions();
+    world.get_cluster().delayed_session = None;
+    lose_directory(&mut world);
+    world.log_on(ALPHA, true);
+    world.traders[ALPHA].inbox.clear();
+
+    let status = world
+        .send_message("H 11=today|54=1")
+        .expect_message("11=today");
+    let is_entered = world.count_entries() == 2;
+    assert_eq!(
+        status.get_value(39),
+        Some(if is_entered { "2" } else { "8" })
+    );
+}
+
+#[test]
+fn moved_state_does_not_call_a_request_unexecuted_that_its_rebuild_has_omitted() {
+    let mut world = World::start();
+    world.enter_other_order(Side::Sell, 10_000, 10);
+    world.get_cluster().delayed_session = Some(get_session_id(ALPHA));
+    world.send_message(&format!("D 11=X|{BUY}|38=1")).settle();
+    world.kill_gateway(0);
+    world.get_cluster().drop_submissions();
+    world.get_cluster().delayed_session = None;
+    world.get_cluster().revoke_client(CLIENT);
+    for host in &mut world.hosts {
+        host.config.client = NEW_CLIENT;
+        host.config.history_limits = SHORT_HISTORY;
+    }
+
+    world.start_gateway(1).unwrap();
+    assert!(world.try_log_on(ALPHA, 1, true));
+    world.traders[ALPHA].inbox.clear();
+    fill_order(&mut world, "X", 1);
+    for index in 0..4 * SHORT_HISTORY.replayed_event_count {
+        fill_order(&mut world, &format!("later-{index}"), 1);
+    }
+    world.run_for(CONFIRMATION_DURATION);
+    world.kill_gateway(1);
+
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, true);
+    world.expect_message("35=j|379=X|380=0");
+}

@@ -343,7 +343,13 @@ impl Leader {
                     channel.void_canceled_requests(session, link);
                 }
 
-                let request_count_max = IN_FLIGHT_REQUESTS_MAX - self.in_flight_count;
+                let is_delayed = channel
+                    .note_writer
+                    .delays_requests(session, recovery.control);
+                let request_count_max = match is_delayed {
+                    true => 0,
+                    false => IN_FLIGHT_REQUESTS_MAX - self.in_flight_count,
+                };
                 self.in_flight_count -= channel.in_flight_keys.len();
                 let is_limited =
                     channel.submit_requests(session, link, self.term, request_count_max);
