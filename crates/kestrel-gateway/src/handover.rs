@@ -320,7 +320,7 @@ fn retire_old_key(
             let old_client = store.header.client.expect("the state has a client");
             return Err(GatewayError::OldKeyInUse(old_client));
         }
-        let acquisition = create_acquisition(&lease, store.header.lineage, Some(new_client));
+        let acquisition = create_acquisition(&lease, &store.header, Some(new_client));
         if let OperationResult::Lease(lease) = link.execute_control(&acquisition)? {
             break lease.term;
         }

@@ -89,19 +89,22 @@ pub fn is_lease_of_new_state(lease: &Lease) -> bool {
     LeaseNote::from_lease(lease).lacks_moved_state && !is_retired_lease(lease)
 }
 
-/// Returns the operation that begins the term after `lease`, for the state directory with `lineage`. With a
+/// Returns the operation that begins the term after `lease`, for the state directory with `header`. With a
 /// `successor`, it also retires the key.
 pub fn create_acquisition(
     lease: &Lease,
-    lineage: Lineage,
+    header: &Header,
     successor: Option<ClientId>,
 ) -> ExtendedOperation {
+    let previous = LeaseNote::from_lease(lease);
     let note = LeaseNote {
-        lineage,
+        lineage: header.lineage,
+        // Without one, every moved state would pass for one that returns to the retired key.
+        history_cursor: (previous.history_cursor).or(successor.and(header.cursor)),
         successor,
         is_released: false,
         is_unused: false,
-        ..LeaseNote::from_lease(lease)
+        ..previous
     };
     ExtendedOperation::AcquireLease {
         term: lease.term,
@@ -243,7 +246,7 @@ impl Election {
             Step::Persisting(lease) if header.lineage == durable_header.lineage => {
                 let was_retired = is_retired_lease(lease);
                 (
-                    create_acquisition(lease, header.lineage, None),
+                    create_acquisition(lease, header, None),
                     Step::Acquiring { was_retired },
                 )
             }

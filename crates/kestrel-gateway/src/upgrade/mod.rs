@@ -311,7 +311,7 @@ fn acquire_first_lease(
             return Err(GatewayError::from_problem(&config.state_directory, problem));
         }
         if link
-            .execute_control(&create_acquisition(&lease, header.lineage, None))?
+            .execute_control(&create_acquisition(&lease, header, None))?
             .is_accepted()
         {
             return Ok(());
@@ -470,7 +470,7 @@ mod tests {
             header
         });
         let ExtendedOperation::AcquireLease { note, .. } =
-            create_acquisition(&Lease::default(), first.lineage, None)
+            create_acquisition(&Lease::default(), &first, None)
         else {
             panic!("expected AcquireLease");
         };

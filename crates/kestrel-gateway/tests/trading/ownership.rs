@@ -2,8 +2,8 @@
 
 use kestrel_book::{ExtendedOperation, Request, SessionName, Side};
 use kestrel_client::{ClientId, SessionId};
-use kestrel_gateway::SessionConfig;
 use kestrel_gateway::message::FixTime;
+use kestrel_gateway::{GatewayState, SessionConfig};
 use kestrel_protocol::codec;
 use kestrel_protocol::state_machine::Authority;
 
@@ -88,6 +88,25 @@ fn standby_that_gets_the_new_key_first_leaves_the_sessions_to_the_moved_director
     world.log_on(ALPHA, false);
     world.expect_message("150=4|11=X|97=");
     world.expect_silence();
+}
+
+#[test]
+fn late_moved_directory_does_not_reopen_a_key_that_was_retired_in_its_first_second() {
+    let mut world = start_with_second_key();
+    world.stop_gateway(0);
+    world.hosts[0].config.client = NEW_CLIENT;
+    world.start_gateway(0).unwrap();
+    world.kill_gateway(0);
+    world.start_gateway(1).unwrap();
+    world.settle();
+    assert_eq!(world.hosts[1].get_state(), Some(GatewayState::Active));
+    world.kill_gateway(1);
+    world.hosts[1].config.client = ClientId(2);
+    world.start_gateway(1).unwrap();
+
+    world.start_gateway(0).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    assert_eq!(get_states(&world), ["key_replaced", "active"]);
 }
 
 #[test]
