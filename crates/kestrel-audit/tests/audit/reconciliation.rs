@@ -184,6 +184,32 @@ fn cancel_after_an_expiry_in_its_batch_names_its_own_symbol() {
 }
 
 #[test]
+fn cancel_after_more_expiries_than_its_batch_removes_names_its_own_symbol() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    trade_first_day(&mut venue);
+    for first_id in (100..1200).step_by(100) {
+        let requests = (first_id..first_id + 100).map(|id| {
+            let order = NewOrder {
+                time_in_force: TimeInForce::Day,
+                ..create_order(id, "ACME", Side::Sell, 1, "9")
+            };
+            (2, codec::encode(&Operation::New(order)))
+        });
+        append_requests(&mut venue, &Vec::from_iter(requests));
+    }
+    venue.timestamp = parse_timestamp(SECOND_DAY_START).unwrap();
+    let cancel = Operation::Cancel {
+        client_order_id: ClientOrderId(3),
+        original_client_order_id: ClientOrderId(2),
+    };
+    append_requests(&mut venue, &[(0, codec::encode(&cancel))]);
+
+    export_rows(&venue, &RowFilter::default());
+    let rows = read_rows(&venue, "day.orders", "action symbol side");
+    assert_eq!(rows.last().unwrap(), "cancel,GLOBEX,buy");
+}
+
+#[test]
 fn positions_sum_each_day_and_an_edit_is_found() {
     let venue = create_venue();
     export_rows(&venue, &RowFilter::default());
