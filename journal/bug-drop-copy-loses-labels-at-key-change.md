@@ -13,5 +13,7 @@ of the client or the new one of the firm, and the evicted key can compute all ea
 
 **Cost.** All copies are late by that wait. A wait beyond the replicas' retention ends in an announced gap.
 
-**Open.** Only the gateway waits. A stream of the client library delivers the event with its tag still encrypted:
-`known_issue_library_drop_copy_lacks_labels_after_a_change_of_the_firm_key`.
+**The libraries.** At first only the gateway waited, and a stream of the client library delivered the event with its tag still
+encrypted. It now holds the update too, and its cursor stays before it. A program may have no log, so every 10 s the read fails with
+`MissingLabelKey`, and can be repeated. An update with a label that no key will ever decrypt is 50 ms late. The test is
+`library_drop_copy_waits_for_the_label_keys_of_a_new_firm_key`.

@@ -46,7 +46,7 @@ pub enum Task {
     Submit(Arc<SharedSession>, Range<usize>, RequestOptions),
     Void(Arc<SharedSession>, RequestNumber),
     Acknowledge(Arc<SharedSession>, RequestNumber),
-    SubscribeStream(mpsc::Sender<(ReplicaId, Bytes)>),
+    SubscribeStream(mpsc::Sender<(ReplicaId, Bytes, Instant)>),
     SendStreamRequest(ReplicaId, Bytes),
     ReportStreamStall,
 }
@@ -68,6 +68,7 @@ pub struct Mailbox {
     backlog_max: usize,
     pub attached_count: AtomicUsize,
     pub is_key_refused: AtomicBool,
+    pub is_configuration_outdated: AtomicBool,
     /// The tasks for which a closing client waits.
     pub task_count: watch::Sender<usize>,
     /// The primary's latest refusal, and when it was last seen without a later completion.
@@ -84,6 +85,7 @@ impl Mailbox {
             backlog_max,
             attached_count: 0.into(),
             is_key_refused: false.into(),
+            is_configuration_outdated: false.into(),
             task_count: watch::Sender::new(0),
             refusal: Mutex::default(),
         }
@@ -222,7 +224,7 @@ struct Dispatcher {
     mailbox: Arc<Mailbox>,
     sessions: HashMap<SessionKey, Arc<SharedSession>>,
     recovered: HashMap<SessionKey, Vec<Response>>,
-    stream_subscribers: Vec<mpsc::Sender<(ReplicaId, Bytes)>>,
+    stream_subscribers: Vec<mpsc::Sender<(ReplicaId, Bytes, Instant)>>,
     /// Acknowledgements of results that the application had discarded before they arrived.
     acknowledgements: Vec<(SessionKey, RequestNumber)>,
     confirmations: Vec<Confirmation>,
@@ -297,7 +299,7 @@ impl Dispatcher {
                     .inspect(|session| session.end(Ending::Failed(error)));
             }
             Event::Stream { replica, payload } => self.stream_subscribers.retain(|subscriber| {
-                _ = subscriber.try_send((replica, payload.clone()));
+                _ = subscriber.try_send((replica, payload.clone(), Instant::now()));
                 !subscriber.is_closed()
             }),
         }
@@ -441,6 +443,10 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         mailbox
             .is_key_refused
             .store(driver.is_key_refused(0), Ordering::Relaxed);
+        let is_outdated = driver.inspect_client(0).is_configuration_outdated();
+        mailbox
+            .is_configuration_outdated
+            .store(is_outdated, Ordering::Relaxed);
         mailbox.attached_count.store(
             driver.get_attached_replicas(0).get_count(),
             Ordering::Relaxed,

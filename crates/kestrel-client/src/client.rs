@@ -174,8 +174,11 @@ impl Client {
         &self.0.options
     }
 
-    /// Returns the authenticated frames of the replicas' event streams, from now on. A full receiver misses frames.
-    pub fn subscribe_stream_frames(&self) -> mpsc::Receiver<(ReplicaId, Bytes)> {
+    /// Returns the authenticated frames of the replicas' event streams from now on, each with its arrival time. A full
+    /// receiver misses frames.
+    pub fn subscribe_stream_frames(
+        &self,
+    ) -> mpsc::Receiver<(ReplicaId, Bytes, std::time::Instant)> {
         let (sender, receiver) = mpsc::channel(STREAM_FRAMES_MAX);
         self.0.mailbox.queue_task(Task::SubscribeStream(sender));
         receiver

@@ -2,6 +2,7 @@
 
 use kestrel_labels::LabelCipher;
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::stream::Update;
 
 use crate::Response;
@@ -17,14 +18,29 @@ pub(crate) fn decrypt_response(cipher: &LabelCipher, mut response: Response) -> 
     response
 }
 
-pub(crate) fn decrypt_update(cipher: &LabelCipher, mut update: Update) -> Update {
+/// Decrypts the events of `update`. Returns a client whose labels need the label key for a later firm key, if there is one.
+pub(crate) fn decrypt_update(
+    cipher: &LabelCipher,
+    update: &mut Update,
+    is_configuration_outdated: bool,
+) -> Option<ClientId> {
+    let keyring = cipher.get_keyring();
     for encoded in &mut update.events {
         if kestrel_labels::may_hold_encrypted_tag(&encoded.payload)
             && let Ok(mut event) = encoded.decode::<kestrel_book::Event>()
-            && cipher.get_keyring().decrypt_event(&mut event.kind)
         {
-            encoded.payload = codec::encode(&event).into();
+            if keyring.decrypt_event(&mut event.kind) {
+                encoded.payload = codec::encode(&event).into();
+            }
+            let mut client = None;
+            kestrel_labels::visit_event_tags(&mut event.kind, &mut |tag| {
+                client = client.or(kestrel_labels::find_encrypting_client(tag)
+                    .filter(|_| keyring.needs_later_key(tag, is_configuration_outdated)));
+            });
+            if client.is_some() {
+                return client;
+            }
         }
     }
-    update
+    None
 }

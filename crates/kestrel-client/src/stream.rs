@@ -10,12 +10,26 @@ use kestrel_protocol::stream::{
     Cursor, Start, StreamError, Subscriber, SubscriptionId, Topic, Update,
 };
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Client;
 use crate::background::Task;
 use crate::decryption::decrypt_update;
 use crate::mismatch::MismatchMonitor;
+
+/// Time between attempts to decrypt a held update.
+const LABEL_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// [`EventStream::next`] fails each time that it has held an update for this long.
+const LABEL_KEY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An update that is not returned while its labels need the label key for a later firm key.
+struct HeldUpdate {
+    update: Update,
+    /// The cursor before it.
+    start: Cursor,
+    retry_time: Instant,
+    deadline: Instant,
+}
 
 /// The final events of one topic, in order and without gaps. It continues across reconnections and replica restarts.
 ///
@@ -40,8 +54,9 @@ pub struct EventStream {
     client: Client,
     subscriber: Subscriber,
     mismatch: MismatchMonitor,
-    frames: mpsc::Receiver<(ReplicaId, Bytes)>,
+    frames: mpsc::Receiver<(ReplicaId, Bytes, std::time::Instant)>,
     start_time: Instant,
+    held_update: Option<HeldUpdate>,
 }
 
 impl Client {
@@ -61,6 +76,7 @@ impl Client {
             frames,
             mismatch: MismatchMonitor::default(),
             start_time: Instant::now(),
+            held_update: None,
         };
         let request_timeout = self.get_options().request_timeout;
         timeout(request_timeout, stream.wait_for_start())
@@ -82,17 +98,49 @@ impl EventStream {
     ///  cancel-safe, so it can be given a timeout.
     pub async fn next(&mut self) -> Result<Update, StreamError> {
         loop {
-            if let Some(update) = self.poll_subscriber()? {
+            if let Some(held) = &mut self.held_update {
+                sleep_until(held.retry_time).await;
+                let mailbox = self.client.get_mailbox();
+                let is_outdated = mailbox.is_configuration_outdated.load(Ordering::Relaxed);
+                let Some(client) = decrypt_update(&mailbox.labels, &mut held.update, is_outdated)
+                else {
+                    return Ok(self.held_update.take().expect("it is held").update);
+                };
+                if self.client.is_closed() {
+                    return Err(StreamError::Closed);
+                }
+                held.retry_time = Instant::now() + LABEL_RETRY_INTERVAL;
+                if held.retry_time > held.deadline {
+                    held.deadline = held.retry_time + LABEL_KEY_TIMEOUT;
+                    return Err(StreamError::MissingLabelKey(client));
+                }
+                continue;
+            }
+
+            let start = self.get_cursor();
+            let Some(mut update) = self.poll_subscriber()? else {
+                self.wait_for_frame().await?;
+                continue;
+            };
+            // The client's thread passes on a frame before it publishes whether the configuration is outdated.
+            if decrypt_update(&self.client.get_mailbox().labels, &mut update, true).is_none() {
                 return Ok(update);
             }
-            self.wait_for_frame().await?;
+            let retry_time = Instant::now() + LABEL_RETRY_INTERVAL;
+            self.held_update = Some(HeldUpdate {
+                update,
+                start,
+                retry_time,
+                deadline: retry_time + LABEL_KEY_TIMEOUT,
+            });
         }
     }
 
     /// Returns the cursor after the events that have been returned.
     pub fn get_cursor(&self) -> Cursor {
-        self.subscriber
-            .get_cursor()
+        let held_start = self.held_update.as_ref().map(|held| held.start);
+        held_start
+            .or(self.subscriber.get_cursor())
             .expect("subscribe waits for the start")
     }
 
@@ -117,11 +165,20 @@ impl EventStream {
         self.send_requests(self.start_time.elapsed())
     }
 
+    fn handle_frame(
+        &mut self,
+        (replica, payload, arrival_time): (ReplicaId, Bytes, std::time::Instant),
+    ) {
+        let arrival_time = Instant::from_std(arrival_time) - self.start_time;
+        self.subscriber
+            .handle_queued_response(replica, &payload, Some(arrival_time));
+    }
+
     /// Handles the frames that have arrived first, so that no replica seems late while the application was busy.
     fn poll_subscriber(&mut self) -> Result<Option<Update>, StreamError> {
         for _ in 0..self.frames.len() {
-            if let Ok((replica, payload)) = self.frames.try_recv() {
-                self.subscriber.handle_response(replica, &payload);
+            if let Ok(frame) = self.frames.try_recv() {
+                self.handle_frame(frame);
             }
         }
 
@@ -131,7 +188,7 @@ impl EventStream {
             self.mismatch.reset_timer();
         }
         self.send_requests(now)?;
-        Ok(update.map(|update| decrypt_update(&self.client.get_mailbox().labels, update)))
+        Ok(update)
     }
 
     fn send_requests(&mut self, now: Duration) -> Result<(), StreamError> {
@@ -164,8 +221,7 @@ impl EventStream {
 
         let deadline = self.start_time + self.subscriber.get_next_deadline();
         if let Ok(frame) = timeout_at(deadline, self.frames.recv()).await {
-            let (replica, payload) = frame.ok_or(StreamError::Closed)?;
-            self.subscriber.handle_response(replica, &payload);
+            self.handle_frame(frame.ok_or(StreamError::Closed)?);
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
-    Cursor, Detail, PAGE_BYTES, Page, PageTrace, Segment, StreamResponse, WINDOW_BYTES,
+    Cursor, Detail, PAGE_BYTES, Page, PageTrace, Segment, StreamResponse,
 };
 
 use crate::LinkId;
@@ -25,6 +25,7 @@ pub(crate) struct Lease {
     pub number: u64,
     pub attempt: u32,
     pub detail: Detail,
+    pub window_bytes: usize,
     pub link: LinkId,
     pub renewal_time: Instant,
 }
@@ -105,7 +106,7 @@ impl Subscription {
     }
 
     pub fn has_window(&self) -> bool {
-        self.unacknowledged_bytes < WINDOW_BYTES
+        self.unacknowledged_bytes < self.lease.window_bytes
     }
 
     /// Returns the next page. `segments` are all that precede `end`, in the form that the lease asks for.
@@ -206,7 +207,7 @@ impl Subscription {
             .unwrap_or(self.scanned)
     }
 
-    /// Collects this subscription's events in the block from `start` to `end`, up to [`PAGE_BYTES`].
+    /// Collects this subscription's events in the block from `start` to `end`, up to [`PAGE_BYTES`] or the window.
     fn scan_block(&mut self, start: Cursor, end: Cursor, records: &[u8]) {
         let mut offset = if self.scan_hint.0 == start {
             self.scan_hint.1
@@ -214,11 +215,12 @@ impl Subscription {
             0
         };
         let first = std::mem::replace(&mut self.scanned, end);
+        let page_bytes = PAGE_BYTES.min(self.lease.window_bytes);
 
         for record in RecordReader(records.get(offset..).unwrap_or_default()) {
             if record.audience == self.audience && record.cursor >= first {
                 let writer = &mut self.incomplete_segment;
-                if writer.get_length() >= PAGE_BYTES && writer.is_segment_start(record.cursor) {
+                if writer.get_length() >= page_bytes && writer.is_segment_start(record.cursor) {
                     self.scanned = record.cursor;
                     break;
                 }

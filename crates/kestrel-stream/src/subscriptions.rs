@@ -15,7 +15,7 @@ use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
     Cursor, Detail, HistoryStart, PAGE_BYTES, Segment, StreamRequest, StreamResponse,
-    SubscriptionId, Topic,
+    SubscriptionId, Topic, WINDOW_BYTES,
 };
 
 use crate::feeds::Feeds;
@@ -168,11 +168,13 @@ impl Subscriptions {
                 cursor,
                 attempt,
                 detail,
+                window_bytes,
             } => {
                 let lease = Lease {
                     number,
                     attempt,
                     detail,
+                    window_bytes: (window_bytes as usize).clamp(1, WINDOW_BYTES),
                     link: request.link,
                     renewal_time: now,
                 };

@@ -9,6 +9,7 @@ mod page;
 mod selection;
 mod source;
 mod subscriber;
+mod window;
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -173,6 +174,8 @@ pub enum StreamRequest {
         cursor: Cursor,
         attempt: u32,
         detail: Detail,
+        /// The replica sends no further events while this many bytes of pages, or [`WINDOW_BYTES`], are unacknowledged.
+        window_bytes: u32,
     },
     /// Ends the subscription, unless a request after `number` has renewed it.
     Unsubscribe { number: u64 },

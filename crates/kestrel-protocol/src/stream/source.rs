@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::window::Window;
 use super::{
     Cursor, Detail, HistoryStart, Page, Segment, StreamRequest, StreamResponse, Topic, WINDOW_BYTES,
 };
@@ -11,8 +12,6 @@ use crate::ids::Timestamp;
 
 /// Pages beyond this cost are dropped. A correct replica exceeds one window by less than a page, except after a restart.
 pub(super) const BUFFERED_BYTES_MAX: usize = 2 * WINDOW_BYTES;
-/// Consumed pages are acknowledged at this cost, so that the replica's window never empties.
-const ACKNOWLEDGEMENT_BYTES: usize = WINDOW_BYTES / 4;
 /// Time between renewals of a subscription. The answers are the only messages of an idle stream.
 pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Time until a request is repeated. It doubles with each unanswered one, up to [`RENEWAL_INTERVAL`].
@@ -61,7 +60,7 @@ pub(super) struct Source {
     /// The segments that end after the subscriber's cursor.
     segments: VecDeque<BufferedSegment>,
     buffered_bytes: usize,
-    consumed_bytes: usize,
+    window: Window,
     /// The pages cover the stream without a gap from the subscriber's cursor to here.
     end: Cursor,
     /// The latest progress before the first of `segments`.
@@ -192,7 +191,12 @@ impl Source {
     }
 
     /// `cursor` is the subscriber's, once its start is known.
-    pub fn handle_response(&mut self, response: StreamResponse, cursor: Option<Cursor>) {
+    pub fn handle_response(
+        &mut self,
+        response: StreamResponse,
+        cursor: Option<Cursor>,
+        arrival_time: Option<Duration>,
+    ) {
         match (response, cursor) {
             _ if self.is_replaced => return,
             (StreamResponse::Drained { number }, _)
@@ -210,7 +214,7 @@ impl Source {
                 self.refusal = None;
             }
             (StreamResponse::Page(page), Some(cursor)) if page.attempt == self.attempt => {
-                self.add_page(page, cursor)
+                self.add_page(page, cursor, arrival_time)
             }
             (StreamResponse::Gap { start, end }, Some(cursor)) => {
                 self.needs_restart |= start > self.end.max(cursor);
@@ -226,7 +230,7 @@ impl Source {
     }
 
     /// Stores `page` if it extends the covered range. Its segments need no validation: only agreement is believed.
-    fn add_page(&mut self, page: Page, cursor: Cursor) {
+    fn add_page(&mut self, page: Page, cursor: Cursor, arrival_time: Option<Duration>) {
         let mut cost = page.get_cost();
         self.refusal = None;
         if page.start > self.end.max(cursor) || self.buffered_bytes + cost > BUFFERED_BYTES_MAX {
@@ -234,6 +238,7 @@ impl Source {
             return;
         }
 
+        self.window.add_page(page.end, cost, arrival_time);
         // A restarted replica repeats segments. The first new one carries the cost of the whole page.
         for segment in page
             .segments
@@ -248,7 +253,6 @@ impl Source {
                 progress: None,
             });
         }
-        self.consumed_bytes += cost;
 
         self.is_current = page.timestamp != Timestamp(0);
         if self.is_current && page.end >= self.end {
@@ -274,9 +278,9 @@ impl Source {
             .pop_front_if(|buffered| buffered.segment.first.get_segment_end() <= cursor)
         {
             self.buffered_bytes -= buffered.cost;
-            self.consumed_bytes += buffered.cost;
             self.progress = buffered.progress.or(self.progress);
         }
+        self.window.consume_pages(cursor);
 
         // The replica waits at the start of its gap until it is told that others have served it.
         self.needs_restart |= self.gap.take_if(|gap| gap.end <= cursor).is_some();
@@ -292,7 +296,7 @@ impl Source {
     pub fn get_deadline(&self) -> Duration {
         let Some(request_time) = self
             .request_time
-            .filter(|_| self.consumed_bytes < ACKNOWLEDGEMENT_BYTES)
+            .filter(|_| !self.window.is_acknowledgement_due())
         else {
             return Duration::ZERO;
         };
@@ -328,7 +332,7 @@ impl Source {
         self.request_number += 1;
         self.request_time = Some(now);
         self.unanswered_count = self.unanswered_count.saturating_add(1);
-        self.consumed_bytes = 0;
+        let window_bytes = self.window.acknowledge_pages(self.is_current, now);
 
         match (cursor, self.detail) {
             _ if std::mem::take(&mut self.needs_unsubscribe) => {
@@ -348,6 +352,7 @@ impl Source {
                     cursor: cursor.min(self.end.max(*self.attempt_start.get_or_insert(cursor))),
                     attempt: self.attempt,
                     detail,
+                    window_bytes,
                 }
             }
         }

@@ -13,7 +13,7 @@ use super::source::{BUFFERED_BYTES_MAX, Refusal, Source};
 use super::{Cursor, HistoryId, HistoryStart, PageEvent, SegmentContent, SubscriptionId, Topic};
 use crate::cluster::{Cluster, REPLICA_COUNT_MAX};
 use crate::codec::{self, DecodeError};
-use crate::ids::{ReplicaId, Timestamp};
+use crate::ids::{ClientId, ReplicaId, Timestamp};
 
 /// How long the other replicas are awaited once `f + 1` refuse the cursor, where giving up misses no private or public
 /// event that the subscriber has asked for.
@@ -88,6 +88,11 @@ pub enum StreamError {
         "the replicas refuse the client's key: it is not registered for this client id, or has been revoked"
     )]
     UnknownKey,
+    /// The stream keeps the event, and continues once the key is there.
+    #[error(
+        "the next event has labels of client {0} for a new firm key; run `kestrel keys labels` with that key, and copy labels/ to this cluster directory"
+    )]
+    MissingLabelKey(ClientId),
     #[error("the client is closed")]
     Closed,
 }
@@ -202,7 +207,17 @@ impl Subscriber {
 
     /// Handles the authenticated content of a `ToClient::Stream`. It ignores malformed ones, and those of other
     /// subscriptions.
-    pub fn handle_response(&mut self, replica: ReplicaId, mut payload: &[u8]) {
+    pub fn handle_response(&mut self, replica: ReplicaId, payload: &[u8]) {
+        self.handle_queued_response(replica, payload, None);
+    }
+
+    /// Like [`Self::handle_response`]. `arrival_time` keeps a slow application from passing for a slow link.
+    pub fn handle_queued_response(
+        &mut self,
+        replica: ReplicaId,
+        mut payload: &[u8],
+        arrival_time: Option<Duration>,
+    ) {
         self.discard_evicted_sources();
         let cursor = self.get_cursor();
         if payload.len() <= BUFFERED_BYTES_MAX
@@ -213,7 +228,7 @@ impl Subscriber {
         {
             if starts.last().map_or(HistoryId::INITIAL, |start| start.id) == self.history {
                 source.other_history_count = 0;
-                source.handle_response(response, cursor);
+                source.handle_response(response, cursor, arrival_time);
             } else {
                 source.other_history_count = source.other_history_count.saturating_add(1);
             }

@@ -474,6 +474,7 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
             cursor: end,
             attempt: 1,
             detail: Detail::Digests,
+            window_bytes: 4096,
         },
         StreamRequest::Unsubscribe { number: 4 },
         StreamRequest::Drain { number: 5 },

@@ -258,6 +258,7 @@ fn repeated_requests_neither_divert_nor_end_a_subscription() {
         cursor: get_cursor(2),
         attempt: 0,
         detail: Detail::Events,
+        window_bytes: u32::MAX,
     };
     let requests = [
         (1, create_subscribe(5)),

@@ -16,6 +16,15 @@ use crate::fixture::{CLIENT, Fixture, TEST_TIMEOUT, create_small_options};
 
 #[test]
 fn a_subscriber_that_acknowledges_nothing_gets_one_window() {
+    assert_window_is_sent(u32::MAX, WINDOW_BYTES..WINDOW_BYTES + 2 * PAGE_BYTES);
+}
+
+#[test]
+fn small_window_gets_one_segment() {
+    assert_window_is_sent(4096, 4096..PAGE_BYTES);
+}
+
+fn assert_window_is_sent(window_bytes: u32, expected_bytes: std::ops::Range<usize>) {
     let mut fixture = Fixture::new(StreamOptions::default());
     // One batch spans several pages, windows and blocks.
     fixture.generate_events = |_| {
@@ -31,6 +40,7 @@ fn a_subscriber_that_acknowledges_nothing_gets_one_window() {
         cursor,
         attempt: 0,
         detail: Detail::Events,
+        window_bytes,
     };
     let mut received_bytes = 0;
     for number in 0..20 {
@@ -40,7 +50,7 @@ fn a_subscriber_that_acknowledges_nothing_gets_one_window() {
             &codec::encode(&(SubscriptionId(u64::MAX), create_request(number))),
         );
         let get_timeout = |bytes| {
-            if bytes < WINDOW_BYTES {
+            if bytes < expected_bytes.start {
                 TEST_TIMEOUT
             } else {
                 Duration::from_millis(10)
@@ -55,7 +65,7 @@ fn a_subscriber_that_acknowledges_nothing_gets_one_window() {
         }
     }
     assert!(
-        (WINDOW_BYTES..WINDOW_BYTES + 2 * PAGE_BYTES).contains(&received_bytes),
+        expected_bytes.contains(&received_bytes),
         "{received_bytes} bytes"
     );
     fixture.assert_stream(Topic::Public, 50..=50);

@@ -5,6 +5,7 @@ mod backfill;
 mod delivery;
 mod file_faults;
 mod fixture;
+mod flow_control;
 mod limits;
 mod retention;
 mod selection;

@@ -52,7 +52,7 @@ struct Outcome {
 }
 
 /// Answers a `GetRange` or a `Drain`.
-fn create_answer(request: StreamRequest) -> StreamResponse {
+pub fn create_answer(request: StreamRequest) -> StreamResponse {
     if let StreamRequest::Drain { number } = request {
         return StreamResponse::Drained { number };
     }
@@ -250,22 +250,6 @@ fn subscriber_reports_a_stall_if_its_route_reaches_only_two_replicas() {
 
 #[test]
 fn slow_link_holds_at_most_one_window_of_each_replica() {
-    simulate_slow_link();
-}
-
-#[test]
-#[should_panic(expected = "known issue: pages delay replies for longer than a lease")]
-fn known_issue_pages_in_transit_drain_within_a_lease_at_2_megabits() {
-    /// 7 s at 2 Mbit/s.
-    const LEASE_BYTES: usize = 1_750_000;
-    assert!(
-        simulate_slow_link() < LEASE_BYTES,
-        "known issue: pages delay replies for longer than a lease"
-    );
-}
-
-/// Checks a subscriber's progress and its pages in transit, and returns their highest total of bytes.
-fn simulate_slow_link() -> usize {
     const WINDOW_PAGE_COUNT: u64 = (WINDOW_BYTES / PAGE_BYTES) as u64;
     const PAGE_DURATION_MS: u64 = 26;
     let mut subscriber = Fixture::new(create_small_options())
@@ -292,7 +276,6 @@ fn simulate_slow_link() -> usize {
     // For each replica, the attempt that it serves and its next batch.
     let mut positions = [None; 7];
     let mut link = VecDeque::new();
-    let mut page_count_max = 0;
 
     for step in 0..2000 {
         if let Some((replica, response)) = link.pop_front() {
@@ -328,14 +311,12 @@ fn simulate_slow_link() -> usize {
             .iter()
             .filter(|(_, response)| matches!(response, StreamResponse::Page(_)));
         let page_count = pages.count() as u64;
-        page_count_max = page_count.max(page_count_max);
         assert!(
             page_count <= 8 * WINDOW_PAGE_COUNT,
             "{page_count} pages are in transit"
         );
     }
     assert!(subscriber.get_cursor() > Some(get_cursor(100)));
-    page_count_max as usize * PAGE_BYTES
 }
 
 #[test]

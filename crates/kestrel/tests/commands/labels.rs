@@ -7,7 +7,9 @@ use kestrel_book::{
     ClientOrderId, ClientTag, CopiedChange, Event, EventKind, ExtendedOperation, LabelError,
     NewOrder, Operation, OperationResult, OrderLabels, Quantity, Side, TaggedOperation,
 };
-use kestrel_client::{Acknowledgement, ClientId, Cursor, NotSent, SessionId, Start, Topic};
+use kestrel_client::{
+    Acknowledgement, ClientId, Cursor, EventStream, NotSent, SessionId, Start, StreamError, Topic,
+};
 use kestrel_config::{find_free_ports, load_key_file};
 
 use crate::fixture::{Fixture, Process, TIMEOUT, assert_contains, wait_until};
@@ -369,44 +371,44 @@ async fn drop_copy_waits_for_the_label_keys_of_a_new_firm_key() {
     copy.expect_message("150=0|11=SECRET-P|1=SECRET-BANK");
 }
 
-/// Sends order `id` for `account`, and returns the account in its event on the library stream of [`DROP_COPY`].
-async fn read_copied_account(fixture: &Fixture, id: u64, account: &str) -> Vec<u8> {
-    let key =
-        load_key_file(&fixture.get_path(&format!("{DROP_COPY}/clients/client-{DROP_COPY}.key")));
-    let client = fixture.connect_with_key(ClientId(DROP_COPY), std::sync::Arc::new(key.unwrap()));
-    let mut stream = client
-        .subscribe(Topic::Private, Start::At(Cursor::GENESIS))
-        .await
-        .unwrap();
-    send_order(fixture, id, Side::Buy, account).await;
+/// Returns the account in the next order on the stream of a drop copy.
+async fn read_copied_account(stream: &mut EventStream) -> Result<Vec<u8>, StreamError> {
     loop {
         let update = tokio::time::timeout(TIMEOUT, stream.next()).await.unwrap();
-        for event in update.unwrap().events {
+        for event in update?.events {
             if let EventKind::DropCopy(copy) = event.decode::<Event>().unwrap().kind
-                && let CopiedChange::Request { operation, tag, .. } = copy.change
-                && operation.get_client_order_id() == Some(ClientOrderId(id))
+                && let CopiedChange::Request { tag: Some(tag), .. } = copy.change
             {
-                return OrderLabels::from_tag(&tag.unwrap()).account.to_vec();
+                return Ok(OrderLabels::from_tag(&tag).account.to_vec());
             }
         }
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the stream delivers an order without its labels")]
-async fn known_issue_library_drop_copy_lacks_labels_after_a_change_of_the_firm_key() {
+async fn library_drop_copy_waits_for_the_label_keys_of_a_new_firm_key() {
     let fixture = start_venue();
     fixture.run(&format!("firm drop-copy {DROP_COPY} --dir firm --firm 0"));
     distribute_file(&fixture, "labels", "firm", ".");
-    assert_eq!(
-        read_copied_account(&fixture, 1, "EARLIER").await,
-        b"EARLIER"
-    );
+    let key =
+        load_key_file(&fixture.get_path(&format!("{DROP_COPY}/clients/client-{DROP_COPY}.key")));
+    let client = fixture.connect_with_key(ClientId(DROP_COPY), std::sync::Arc::new(key.unwrap()));
+    let stream = client.subscribe(Topic::Private, Start::At(Cursor::GENESIS));
+    let mut stream = stream.await.unwrap();
+    send_order(&fixture, 1, Side::Buy, "EARLIER").await;
+    assert_eq!(read_copied_account(&mut stream).await.unwrap(), b"EARLIER");
 
     replace_firm_key(&fixture);
+    send_order(&fixture, 2, Side::Buy, "LATER").await;
     assert_eq!(
-        read_copied_account(&fixture, 2, "LATER").await,
-        b"LATER",
-        "known issue: the stream delivers an order without its labels"
+        read_copied_account(&mut stream).await,
+        Err(StreamError::MissingLabelKey(ClientId(PROGRAM)))
     );
+    let resumed = client.subscribe(Topic::Private, Start::At(stream.get_cursor()));
+    let mut resumed = resumed.await.unwrap();
+
+    fixture.run("keys labels --dir new");
+    distribute_file(&fixture, "labels", "new", ".");
+    assert_eq!(read_copied_account(&mut stream).await.unwrap(), b"LATER");
+    assert_eq!(read_copied_account(&mut resumed).await.unwrap(), b"LATER");
 }
