@@ -5,12 +5,13 @@
 
 mod account_sums;
 
+use std::collections::HashMap;
 use std::io::{self, Chain, Cursor, Read, Take};
 use std::path::{Path, PathBuf};
 
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
-use kestrel_protocol::ids::Position;
+use kestrel_protocol::ids::{ClientId, Position};
 
 use super::columns::{Column, Content, Table};
 use super::field_comparison::{describe_difference, is_equivalent, quote_text};
@@ -18,6 +19,7 @@ use super::fields::ENCRYPTED_LABEL;
 use super::line_endings::LineFeedReader;
 use crate::error::{AuditError, Result};
 use crate::input_file::InputFile;
+use crate::rows::LabelKeys;
 
 const SEPARATORS: &[u8] = b",;\t|";
 /// Bytes that are read for one row, with the blank lines before it.
@@ -54,6 +56,10 @@ pub(crate) struct CsvComparison {
     line: u64,
     /// The matched rows with a label that is encrypted either in the file or in the log's row.
     pub unchecked_label_row_count: u64,
+    /// The index of the log of the latest rows. A file can join the exports of several, which had different keys.
+    log_index: usize,
+    /// Whether the rows of that log show that their exporter had the key of a client.
+    has_client_keys: HashMap<ClientId, bool>,
 }
 
 fn create_expected_reader(expected_text: &[u8]) -> Reader<&[u8]> {
@@ -162,6 +168,8 @@ impl CsvComparison {
             exact_line_count: is_exact.into(),
             line: is_exact.into(),
             unchecked_label_row_count: 0,
+            log_index: 0,
+            has_client_keys: HashMap::new(),
         };
 
         if !is_exact && !comparison.read_row()? {
@@ -177,11 +185,28 @@ impl CsvComparison {
     }
 
     /// Checks that the file's next rows are the `row_count` rows of `expected_text`.
-    pub fn compare_rows(&mut self, expected_text: &[u8], row_count: u64) -> Result<()> {
+    /// `label_keys` has an entry for each party of each row.
+    pub fn compare_rows(
+        &mut self,
+        expected_text: &[u8],
+        row_count: u64,
+        label_keys: &[LabelKeys],
+        log_index: usize,
+    ) -> Result<()> {
+        if std::mem::replace(&mut self.log_index, log_index) != log_index {
+            self.has_client_keys.clear();
+        }
         if self.is_exact && self.match_bytes(expected_text, row_count)? {
+            for keys in label_keys {
+                if let LabelKeys::One(client) = keys {
+                    self.has_client_keys.insert(*client, true);
+                }
+            }
             return Ok(());
         }
 
+        let party_count = 1 + usize::from(matches!(self.table, Table::Trades));
+        let mut row_keys = label_keys.chunks(party_count);
         let mut expected_reader = create_expected_reader(expected_text);
         let mut expected = ByteRecord::new();
         while expected_reader
@@ -189,8 +214,8 @@ impl CsvComparison {
             .expect("this program wrote the text")
         {
             let difference = if self.read_row()? {
-                self.skip_encrypted_labels(&mut expected);
-                self.find_difference(&expected)
+                self.skip_encrypted_labels(&mut expected, row_keys.next().unwrap_or_default())
+                    .or_else(|| self.find_difference(&expected))
             } else {
                 Some("is missing".to_owned())
             };
@@ -258,8 +283,12 @@ impl CsvComparison {
     }
 
     /// Replaces the labels of each party in `expected` by those in `actual`, if exactly one of the two rows has them
-    /// encrypted. A party without labels has nothing to encrypt.
-    fn skip_encrypted_labels(&mut self, expected: &mut ByteRecord) {
+    /// encrypted. Plain labels need no key. Returns a difference if the file shows only some labels of one key.
+    fn skip_encrypted_labels(
+        &mut self,
+        expected: &mut ByteRecord,
+        label_keys: &[LabelKeys],
+    ) -> Option<String> {
         let mut is_unchecked = false;
         for id_column in &self.columns {
             let Some(prefix) = id_column.column.name.strip_suffix("cl_ord_id") else {
@@ -276,7 +305,17 @@ impl CsvComparison {
                 .clone()
                 .any(|found| !expected[found.expected_index].is_empty());
             let is_actual_encrypted = labels.clone().map(get_actual).all(is_encrypted);
+            let keys = label_keys.get(usize::from(prefix == "maker_"));
+            let has_key = !is_actual_encrypted;
+            if let Some(&LabelKeys::One(client)) = keys
+                && *self.has_client_keys.entry(client).or_insert(has_key) != has_key
+            {
+                return Some(format!(
+                    "and an earlier row have labels of client {client}, of which only some are {ENCRYPTED_LABEL}"
+                ));
+            }
             if has_labels
+                && keys != Some(&LabelKeys::None)
                 && is_actual_encrypted != is_encrypted(&expected[id_column.expected_index])
             {
                 let mut fields = Vec::from_iter(&*expected);
@@ -286,6 +325,7 @@ impl CsvComparison {
             }
         }
         self.unchecked_label_row_count += u64::from(is_unchecked);
+        None
     }
 
     fn find_difference(&self, expected: &ByteRecord) -> Option<String> {

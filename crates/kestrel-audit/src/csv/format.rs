@@ -3,6 +3,7 @@
 use kestrel_book::{
     ClientOrderId, Operation, Price, Quantity, Replacement, SelfTradePrevention, Side, TimeInForce,
 };
+use kestrel_labels::find_encrypting_client;
 use kestrel_protocol::ids::Timestamp;
 
 use super::columns::{TABLE_COUNT, Table};
@@ -11,7 +12,9 @@ use super::positions::Positions;
 use crate::filter::RowFilter;
 use crate::notice::{ClockStep, format_time};
 use crate::recording::Recording;
-use crate::rows::{CancellationRow, OrderRow, RowCounts, RowDecoder, TradeRow, TradeSide};
+use crate::rows::{
+    CancellationRow, LabelKeys, OrderRow, Party, RowCounts, RowDecoder, TradeRow, TradeSide,
+};
 
 /// A little more than the usual line of the orders file.
 const ORDER_LINE_BYTES: usize = 184;
@@ -121,6 +124,8 @@ pub(crate) struct CsvText {
     pub orders: Vec<u8>,
     pub trades: Vec<u8>,
     pub cancellations: Vec<u8>,
+    /// Indexed by [`Table`]: for each party of each row, what explains `\encrypted` in place of its labels.
+    pub label_keys: [Vec<LabelKeys>; TABLE_COUNT],
     pub positions: Positions,
     pub counts: RowCounts,
     pub clock_steps: Vec<ClockStep>,
@@ -147,6 +152,7 @@ impl CsvText {
             text.counts.request_count += 1;
             if has_table(Table::Orders) {
                 write_order(&row, recording.origin_us, &mut times, &mut text.orders);
+                text.add_label_keys(Table::Orders, Some(&row.party));
             }
         });
 
@@ -156,6 +162,10 @@ impl CsvText {
         for row in &rows.trades {
             if has_table(Table::Trades) {
                 write_trade(row, filter, &mut times, &mut text.trades);
+                for party in [&row.taker.party, &row.maker.party] {
+                    let party = Some(party).filter(|party| filter.includes_firm(party.firm));
+                    text.add_label_keys(Table::Trades, party);
+                }
             }
             if has_table(Table::Positions) {
                 text.positions.add_trade(row, filter);
@@ -164,9 +174,19 @@ impl CsvText {
         if has_table(Table::Cancellations) {
             for row in &rows.cancellations {
                 write_cancellation(row, &mut times, &mut text.cancellations);
+                text.add_label_keys(Table::Cancellations, Some(&row.party));
             }
         }
         text
+    }
+
+    /// A tag that is still encrypted shows nothing about the keys of the exporter.
+    fn add_label_keys(&mut self, table: Table, party: Option<&Party>) {
+        self.label_keys[table as usize].push(match party {
+            Some(party) if find_encrypting_client(&party.tag).is_some() => LabelKeys::Several,
+            Some(party) => party.label_keys,
+            None => LabelKeys::None,
+        });
     }
 }
 

@@ -7,7 +7,7 @@ use super::format::CsvText;
 use super::positions::{LabelShare, Positions};
 use crate::error::Result;
 use crate::output_file::{OutputFile, SyncedFile};
-use crate::rows::RowCounts;
+use crate::rows::{LabelKeys, RowCounts};
 
 /// The CSV files to write. `-` is standard output.
 #[derive(Clone, Debug, Default)]
@@ -53,7 +53,7 @@ pub(crate) trait RowSink {
 
     /// Takes all rows of the positions. `label_shares` has an entry for each.
     fn accept_positions(&mut self, text: &[u8], label_shares: Vec<LabelShare>) -> Result<()> {
-        self.accept_rows(Table::Positions, 0, text, label_shares.len() as u64)
+        self.accept_rows(Table::Positions, 0, text, label_shares.len() as u64, &[])
     }
 
     /// Takes the next `row_count` rows of `table`, which come from the log with `file_index`.
@@ -63,6 +63,7 @@ pub(crate) trait RowSink {
         file_index: usize,
         text: &[u8],
         row_count: u64,
+        label_keys: &[LabelKeys],
     ) -> Result<()>;
 
     fn finish_files(self) -> Result<()>;
@@ -94,7 +95,14 @@ impl RowSink for CsvWriter {
         self.0.each_ref().map(Option::is_some)
     }
 
-    fn accept_rows(&mut self, table: Table, _: usize, text: &[u8], _: u64) -> Result<()> {
+    fn accept_rows(
+        &mut self,
+        table: Table,
+        _: usize,
+        text: &[u8],
+        _: u64,
+        _label_keys: &[LabelKeys],
+    ) -> Result<()> {
         let file = self.0[table as usize].as_mut();
         file.map_or(Ok(()), |file| file.write_bytes(text))
     }
@@ -143,7 +151,9 @@ impl<S: RowSink> RowCollector<S> {
                 counts.cancellation_count,
             ),
         ] {
-            self.sink.accept_rows(table, file_index, &rows, row_count)?;
+            let label_keys = &text.label_keys[table as usize];
+            self.sink
+                .accept_rows(table, file_index, &rows, row_count, label_keys)?;
         }
         self.positions.add_positions(text.positions)
     }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use super::LogInputs;
 use crate::csv::{CsvComparison, LabelShare, RowSink, TABLE_COUNT, Table};
 use crate::error::{AuditError, Result};
+use crate::rows::LabelKeys;
 
 struct CsvFile {
     path: PathBuf,
@@ -127,10 +128,13 @@ impl RowSink for CsvFiles<'_> {
         file_index: usize,
         text: &[u8],
         row_count: u64,
+        label_keys: &[LabelKeys],
     ) -> Result<()> {
         self.close_files(table, ..file_index)?;
         let file = self.open_current_file(table)?;
-        file.map_or(Ok(()), |file| file.compare_rows(text, row_count))
+        file.map_or(Ok(()), |file| {
+            file.compare_rows(text, row_count, label_keys, file_index)
+        })
     }
 
     fn finish_files(mut self) -> Result<()> {

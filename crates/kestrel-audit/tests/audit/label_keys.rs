@@ -73,19 +73,20 @@ fn positions_verify_only_if_a_missing_key_explains_them() {
 }
 
 #[test]
-fn order_without_labels_does_not_verify_as_encrypted() {
+fn labels_verify_as_encrypted_only_if_a_missing_key_explains_all_of_them() {
     let (venue, inputs) = export_labeled_trades();
     let text = fs::read_to_string(venue.get_path("day.orders")).unwrap();
-    let verify_edit = |labels| {
-        let edited = text.replace(labels, ",\\encrypted,\\encrypted,\n");
+    let verify_edit = |rows: &[&str]| {
+        let hide =
+            |text: String, labels: &&str| text.replace(labels, ",\\encrypted,\\encrypted,\n");
+        let edited = rows.iter().fold(text.clone(), hide);
         fs::write(venue.get_path("day.orders"), edited).unwrap();
         venue.verify_inputs(&inputs)
     };
-    assert_eq!(
-        verify_edit(",HOUSE,HOUSE,\n")
-            .unwrap()
-            .unchecked_label_row_count,
-        1
-    );
-    assert_error(verify_edit(",,,\n"), "has cl_ord_id");
+    let rows = [",CUSTOMER,CUSTOMER,\n", ",HOUSE,HOUSE,\n"];
+    assert_eq!(verify_edit(&rows).unwrap().unchecked_label_row_count, 2);
+    for row in rows {
+        assert_error(verify_edit(&[row]), "only some");
+    }
+    assert_error(verify_edit(&[",,,\n"]), "has cl_ord_id");
 }
