@@ -155,8 +155,10 @@ pub struct Counters {
     pub trader_hash: Option<u64>,
     /// The orders before it were those of another trader.
     pub trader_start_position: Position,
-    /// The cluster's history at the session's latest recovery, unless that was the initial one.
+    /// The cluster's latest history of which the trader needs no further announcement, unless that is the initial one.
     pub history_id: Option<HistoryId>,
+    /// The [`Decisions::reset_count`] when the trader was last logged on to the recovered session.
+    pub served_reset_count: Option<u32>,
     /// The `activity_time` of a state from before format version 5, until its pending orders have their expiries.
     pub undated_request_time: Option<Timestamp>,
     /// The key from which the session has last moved.

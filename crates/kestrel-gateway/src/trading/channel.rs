@@ -16,6 +16,7 @@ use kestrel_client::{Command, Cursor, RequestOptions};
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
+use kestrel_protocol::stream::HistoryId;
 
 use super::control::{ControlSession, RecoveryContext, SessionOpener, is_lasting_refusal};
 use super::disconnect::DisconnectState;
@@ -98,6 +99,8 @@ pub struct Channel {
     pub note_writer: NoteWriter,
     is_overflowed: bool,
     pub disconnect: DisconnectState,
+    /// The cluster's history at the latest marker.
+    pub history_id: HistoryId,
 }
 
 impl Channel {
@@ -117,6 +120,7 @@ impl Channel {
             note_writer: NoteWriter::default(),
             is_overflowed: false,
             disconnect: DisconnectState::default(),
+            history_id: HistoryId::INITIAL,
         }
     }
 

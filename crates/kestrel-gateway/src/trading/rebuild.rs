@@ -7,6 +7,7 @@ use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::stream::HistoryId;
 
+use super::channel::Channel;
 use super::orders::{NameHash, PendingRequest, Retirement, SessionOrders};
 
 use crate::application::BusinessRejection;
@@ -25,6 +26,9 @@ const LOST_HISTORY_HEADLINE: &str = "Reported orders and fills may have been los
 const LOST_HISTORY_TEXT: &str = "The venue has lost the end of its history. The status of each \
     open order follows, and replaces earlier reports. Reconcile the fills with the venue's trade \
     record.";
+const SALVAGE_TEXT: &str = "The venue may have lost the end of its history. If another gateway has \
+    served this session, its reports may be void. The status of each open order follows. Reconcile \
+    the fills with the venue's trade record.";
 const VANISHED_TEXT: &str =
     "The order is not in the gateway's book, and fills of it may be missing";
 
@@ -111,11 +115,11 @@ impl SessionStore {
     /// cluster cannot know whether its previous gateway has reported a lost event.
     pub(crate) fn record_history(&mut self, id: HistoryId) {
         let counters = &mut self.counters;
-        if counters.history_id.unwrap_or(HistoryId::INITIAL) == id {
-            return;
-        }
-        counters.history_id = Some(id);
-        if counters.needs_listing && (counters.has_logged_on || counters.needs_reset) {
+        if counters.history_id.unwrap_or(HistoryId::INITIAL) != id
+            && counters.needs_listing
+            && (counters.has_logged_on || counters.needs_reset)
+        {
+            counters.history_id = Some(id);
             counters.has_lost_history = true;
             self.declare_events_missed();
         }
@@ -143,6 +147,39 @@ impl SessionStore {
             Table::HeldExecutions,
         ] {
             self.remove_rows_before(table, u64::MAX);
+        }
+    }
+}
+
+impl Channel {
+    /// Tells a logged-on trader of a salvage that may have lost all that another gateway has reported to it.
+    ///
+    /// Neither the cluster nor this state has a trace of that gateway. But the trader has begun a sequence there, so this
+    /// state has not served its current one.
+    pub fn announce_salvage(&mut self, store: &mut SessionStore, now: Timestamp) {
+        if !self.is_ready() || !store.is_logged_on {
+            return;
+        }
+        let counters = &mut store.counters;
+        let reset_count = counters.decisions.reset_count;
+        let is_new_sequence = counters.served_reset_count.replace(reset_count) != Some(reset_count);
+        if counters.history_id.unwrap_or(HistoryId::INITIAL) == self.history_id {
+            return;
+        }
+        counters.history_id = Some(self.history_id);
+        if is_new_sequence {
+            let salvage_time = Timestamp(u64::from(self.history_id.0.get()) * 1_000_000);
+            counters.missed_report_time = counters.missed_report_time.max(Some(salvage_time));
+            store.queue_news(None, LOST_HISTORY_HEADLINE, SALVAGE_TEXT);
+            store.counters.irreplaceable_end_index = store.counters.next_message_index;
+
+            let mut orders = self.get_orders(store);
+            for id in orders.index.list_open_ids() {
+                let entry = orders
+                    .find_order(id)
+                    .expect("the index lists stored orders");
+                orders.queue_status(&entry, now);
+            }
         }
     }
 }

@@ -149,16 +149,67 @@ fn standby_that_starts_first_announces_the_loss_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the trader gets no News")]
-fn known_issue_standby_cannot_announce_the_loss_of_a_whole_session() {
+fn standby_announces_the_loss_of_a_whole_session_once() {
+    for has_earlier_standby in [false, true] {
+        let mut world = start_with_orders();
+        world.stop_gateway(0);
+        recover_cluster(&mut world, 0, 0);
+        world.get_cluster().forget_sessions();
+        if has_earlier_standby {
+            lose_directory(&mut world);
+            world.run_for(CONFIRMATION_DURATION);
+        }
+        lose_directory(&mut world);
+        world.log_on(ALPHA, true);
+        expect_loss_notice(&mut world);
+        world.run_for(CONFIRMATION_DURATION);
+
+        lose_directory(&mut world);
+        world.log_on(ALPHA, true);
+        world.expect_silence();
+    }
+}
+
+/// Returns a world in which a salvage has lost the standby's whole term, with a fill and `heartbeat_count` Heartbeats. The
+/// first gateway has been started again.
+fn lose_term_of_standby(heartbeat_count: usize) -> World {
     let mut world = start_with_orders();
-    world.stop_gateway(0);
-    recover_cluster(&mut world, 0, 0);
-    world.get_cluster().forget_sessions();
-    lose_directory(&mut world);
+    world.run_for(CONFIRMATION_DURATION);
+    world.kill_gateway(0);
+    let history_length = world.get_cluster().get_history_length();
+    world.start_gateway(1).unwrap();
+    assert!(world.try_log_on(ALPHA, 1, true));
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.expect_message("150=F|11=rest|14=5");
+    for _ in 0..heartbeat_count {
+        world.send_message("0");
+    }
+    world.kill_gateway(1);
+    recover_cluster(&mut world, history_length, 0);
+    world.start_gateway(0).unwrap();
+    world
+}
+
+#[test]
+fn restarted_gateway_announces_the_loss_of_the_whole_term_of_its_standby() {
+    let mut world = lose_term_of_standby(0);
+    assert!(!world.try_log_on(ALPHA, 0, false));
     world.log_on(ALPHA, true);
+    expect_loss_notice(&mut world);
+    world.expect_message("150=I|11=rest|14=4");
+    world.run_for(CONFIRMATION_DURATION);
+    world.log_on(ALPHA, true);
+    world.expect_silence();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the trader gets no News")]
+fn known_issue_trader_that_keeps_the_sequence_of_a_lost_term_gets_no_news() {
+    let mut world = lose_term_of_standby(100);
+    world.log_on(ALPHA, false);
+    let mut messages = world.traders[ALPHA].inbox.iter();
     assert!(
-        !world.traders[ALPHA].inbox.is_empty(),
+        messages.any(|message| message.get_value(35) == Some("B")),
         "known issue: the trader gets no News"
     );
 }

@@ -344,6 +344,9 @@ fn drop_copy_that_has_logged_on_to_an_early_standby_gets_the_copies_before_it() 
     *world.add_host(SUCCESSOR, "UNUSED") = config;
     world.start_gateway(2).unwrap();
     assert!(world.try_log_on(BETA, 2, true));
+    for expected in ["35=B", "150=0|11=0|97=Y", "35=B"] {
+        world.expect_message_of(BETA, expected);
+    }
     world.run_for(TAKEOVER_DURATION);
 
     world.start_gateway(COPY_HOST).unwrap();
@@ -416,14 +419,39 @@ fn drop_copy_without_a_logon_keeps_its_copies_beside_an_early_standby() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: neither the copy nor News")]
-fn known_issue_drop_copy_that_loses_its_key_and_its_directory_gets_no_news() {
+fn drop_copy_that_loses_its_key_and_its_directory_gets_the_retained_copies_and_news() {
     let mut world = start_standby_of_revoked_drop_copy(stop_drop_copy_without_logon());
     assert!(world.try_log_on(BETA, 2, true));
-    assert!(
-        !world.traders[BETA].inbox.is_empty(),
-        "known issue: neither the copy nor News"
-    );
+    for expected in ["35=B", "150=0|11=0|97=Y", "35=B"] {
+        world.expect_message_of(BETA, expected);
+    }
+    enter_untagged_order(&mut world, 1, 1);
+    world.expect_message_of(BETA, "150=0|11=1|97=");
+}
+
+#[test]
+fn drop_copy_on_a_new_directory_gets_news_however_the_previous_key_has_ended() {
+    for ending in ["revoked", "disabled", "only stopped"] {
+        let mut world = World::start();
+        start_drop_copy(&mut world);
+        world.stop_gateway(COPY_HOST);
+        match ending {
+            "revoked" => world.get_cluster().revoke_client(COPY_CLIENT),
+            "disabled" => set_drop_copy(&mut world, COPY_CLIENT, false),
+            _ => {}
+        }
+        enter_untagged_order(&mut world, 0, 1);
+        set_drop_copy(&mut world, SUCCESSOR, true);
+        enter_untagged_order(&mut world, 1, 1);
+
+        world.hosts[COPY_HOST].disk.wipe();
+        world.hosts[COPY_HOST].config.client = SUCCESSOR;
+        world.start_gateway(COPY_HOST).unwrap();
+        assert!(world.try_log_on(BETA, COPY_HOST, true));
+        for expected in ["35=B", "150=0|11=1|97=Y", "35=B"] {
+            world.expect_message_of(BETA, expected);
+        }
+    }
 }
 
 #[test]

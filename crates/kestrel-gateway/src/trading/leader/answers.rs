@@ -308,6 +308,10 @@ impl Leader {
         store: &mut Store,
         now: Timestamp,
     ) {
+        if note.is_none() && self.has_other_copy_gateway {
+            self.continue_other_copies(id, store);
+        }
+
         let is_moved = store.header.is_moved;
         let session = store.change_session(id);
         if note.is_some_and(|note| note.is_drop_copy)
@@ -352,6 +356,22 @@ impl Leader {
         }
     }
 
+    /// A new drop copy session may continue one of another key, whose state is lost. If it also begins this key's gateway,
+    /// it gets all copies that the replicas retain.
+    fn continue_other_copies(&mut self, id: SessionId, store: &mut Store) {
+        let is_new_gateway = store
+            .iter_sessions()
+            .all(|session| !session.counters.is_tracked);
+        let counters = &mut store.change_session(id).counters;
+        if counters.is_drop_copy && !counters.is_tracked {
+            counters.has_missed_events = true;
+            counters.resend_end_index = u64::MAX;
+            if is_new_gateway {
+                self.stream.request_rebuild(Cursor::GENESIS);
+            }
+        }
+    }
+
     fn handle_market_result(&mut self, result: OperationResult, store: &Store, venue: &mut Venue) {
         match result {
             OperationResult::Market(market) => {
@@ -373,6 +393,9 @@ impl Leader {
                 tracing::error!(
                     "a session has drop_copy = true, and gets no reports until `kestrel firm drop-copy` names the gateway's client"
                 );
+            }
+            OperationResult::Client(client) => {
+                self.has_other_copy_gateway = client.has_other_copy_gateway
             }
             OperationResult::Sessions { sessions, next } => {
                 for info in sessions.iter().filter(|info| info.has_lease) {
@@ -508,6 +531,7 @@ impl Leader {
                 return Err(HistoryLost);
             }
             if let Some(history_id) = history_id {
+                channel.history_id = history_id;
                 session.record_history(history_id);
             }
             venue_day.limit_undated_requests(session, link.get_wall_time());

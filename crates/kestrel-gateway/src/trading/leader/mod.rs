@@ -57,6 +57,8 @@ pub struct Leader {
     is_listing_leases: bool,
     stream: EventStream,
     drop_copy_ids: Vec<SessionId>,
+    /// See [`kestrel_book::ClientInfo::has_other_copy_gateway`]. It is read before the note of a drop copy session.
+    has_other_copy_gateway: bool,
     /// The lookups that identify traders once the notes have been read, each with the hash of its trader.
     due_lookups: Vec<(ExtendedOperation, Option<u64>)>,
     /// The trader hashes of the unanswered lookups. No name is claimed meanwhile, because a claim changes their results.
@@ -102,6 +104,7 @@ impl Leader {
                 link.get_time(),
             ),
             drop_copy_ids: Vec::new(),
+            has_other_copy_gateway: false,
             due_lookups: Vec::new(),
             lookup_trader_hashes: VecDeque::new(),
             symbol_listing_count: 0,
@@ -336,6 +339,7 @@ impl Leader {
                 let channel = self.channels.get_mut(&id).expect("the channel exists");
                 let session = store.change_session(id);
                 channel.maintain_name(session, recovery.control, self.term, false);
+                channel.announce_salvage(session, link.get_wall_time());
                 channel.limit_unsent_reports(session);
                 channel.cancel_if_disconnected(session);
                 channel.reject_canceled_requests(session, self.term_position, link);
