@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::GatewayError;
 use crate::encoded::Answer;
 use crate::link::{ClusterLink, LinkEvent};
-use crate::trading::draw_candidate_session;
+use crate::trading::CandidateSession;
 
 /// The link wakes by itself for its own deadlines.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,15 +52,24 @@ impl<L: ClusterLink> BlockingLink<L> {
     pub fn open(link: L, client: ClientId) -> Result<Self, GatewayError> {
         // The clock gives each process other values, and a simulated one makes them repeatable.
         let mut random = StdRng::seed_from_u64(link.get_wall_time().0);
-        let control_session = draw_candidate_session(&mut random);
+        let mut session = CandidateSession::draw(&mut random);
         let mut link = Self {
             link,
             client,
-            control_session,
+            control_session: session.id,
             random,
         };
-        link.open_sessions(&[control_session], Acknowledgement::OnDelivery)?;
-        Ok(link)
+        loop {
+            match link.open_sessions(&[session.id], Acknowledgement::OnDelivery) {
+                Err(GatewayError::Session { error, .. })
+                    if let Some(next) = session.find_next(error) =>
+                {
+                    session = next
+                }
+                result => return result.map(|_| link),
+            }
+            link.control_session = session.id;
+        }
     }
 
     pub fn get_link(&self) -> &L {

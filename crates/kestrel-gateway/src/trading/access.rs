@@ -59,6 +59,11 @@ impl AccessMonitor {
             }
             _ => {}
         }
+        self.record_answer(now);
+    }
+
+    /// Records an answer that does not show whether the cluster refuses the gateway.
+    pub fn record_answer(&mut self, now: Duration) {
         self.answer_time = now;
     }
 

@@ -8,6 +8,7 @@ use kestrel_book::{ClientTag, ExtendedOperation, Lease, OperationResult, RejectR
 use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Position;
+use kestrel_protocol::request::SessionError;
 use rand::Rng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -123,8 +124,37 @@ pub fn is_marker_of_later_term(value: u64, term: u64) -> bool {
     value as u32 == TERM_MARKER_ID && value >> u32::BITS > term
 }
 
-pub fn draw_candidate_session(random: &mut impl Rng) -> SessionId {
-    SessionId(random.gen_range(RESERVED_SESSIONS.start() + 1..=*RESERVED_SESSIONS.end()))
+/// The candidates' sessions stay open, and an open one passes a full quota. This finds one in at most one round.
+pub struct CandidateSession {
+    pub id: SessionId,
+    untried_count: u32,
+}
+
+impl CandidateSession {
+    const FIRST_ID: u32 = *RESERVED_SESSIONS.start() + 1;
+    const ID_COUNT: u32 = *RESERVED_SESSIONS.end() - *RESERVED_SESSIONS.start();
+
+    pub fn draw(random: &mut impl Rng) -> Self {
+        Self {
+            id: SessionId(random.gen_range(Self::FIRST_ID..=*RESERVED_SESSIONS.end())),
+            untried_count: Self::ID_COUNT - 1,
+        }
+    }
+
+    /// Returns the session to try at once after this one has failed with `error`.
+    pub fn find_next(&self, error: SessionError) -> Option<Self> {
+        let is_over_quota = matches!(
+            error,
+            SessionError::OverQuota(_) | SessionError::TooManySessions
+        );
+        Some(Self {
+            untried_count: self
+                .untried_count
+                .checked_sub(1)
+                .filter(|_| is_over_quota)?,
+            id: SessionId(Self::FIRST_ID + (self.id.0 - Self::FIRST_ID + 1) % Self::ID_COUNT),
+        })
+    }
 }
 
 enum Step {
@@ -161,7 +191,8 @@ pub struct Term {
 pub struct Election {
     client: ClientId,
     takeover_timeout: Duration,
-    session: SessionId,
+    /// `None` between a failure and the next draw.
+    session: Option<CandidateSession>,
     step: Step,
     /// The other holder's lease at the latest read.
     observed_lease: Option<Lease>,
@@ -184,7 +215,7 @@ impl Election {
         Self {
             client,
             takeover_timeout,
-            session: CONTROL_SESSION,
+            session: None,
             step: Step::Closed {
                 open_time: Duration::ZERO,
             },
@@ -235,9 +266,11 @@ impl Election {
     ) {
         let (operation, next_step) = match &self.step {
             Step::Closed { open_time } if link.get_time() >= *open_time => {
-                self.session = draw_candidate_session(random);
+                let session = self
+                    .session
+                    .get_or_insert_with(|| CandidateSession::draw(random));
                 self.step = Step::Opening;
-                return link.open_session(self.session, Acknowledgement::OnDelivery);
+                return link.open_session(session.id, Acknowledgement::OnDelivery);
             }
             Step::Idle { read_time } if link.get_time() >= *read_time => {
                 (ExtendedOperation::GetLease, Step::Reading)
@@ -253,8 +286,20 @@ impl Election {
             _ => return,
         };
 
-        if link.submit_operation(self.session, &operation.encode(), 0) {
+        if let Some(session) = &self.session
+            && link.submit_operation(session.id, &operation.encode(), 0)
+        {
             self.step = next_step;
+        }
+    }
+
+    /// Returns the session that replaces the current one at once, if `event` is a failure for which there is one.
+    pub fn find_next_session(&self, event: &LinkEvent) -> Option<CandidateSession> {
+        match (event, &self.session) {
+            (&LinkEvent::Failed { session, error }, Some(own)) if session == own.id => {
+                own.find_next(error)
+            }
+            _ => None,
         }
     }
 
@@ -266,24 +311,31 @@ impl Election {
         store: &mut Store,
         random: &mut StdRng,
     ) -> Result<Option<Term>, GatewayError> {
+        if let next @ Some(_) = self.find_next_session(&event) {
+            self.session = next;
+            self.step = Step::Closed { open_time: now };
+            return Ok(None);
+        }
+        let own_id = self.session.as_ref().map(|session| session.id);
         match event {
-            LinkEvent::Opened { session, .. } if session == self.session => {
+            LinkEvent::Opened { session, .. } if Some(session) == own_id => {
                 self.step = Step::Idle { read_time: now };
             }
-            LinkEvent::Refused { session, limit, .. } if session == self.session => {
+            LinkEvent::Refused { session, limit, .. } if Some(session) == own_id => {
                 tracing::warn!(%session, %limit, "cannot read the lease");
                 let read_time = now + READ_INTERVAL;
                 self.step = Step::Idle { read_time };
             }
-            LinkEvent::Failed { session, error } if session == self.session => {
+            LinkEvent::Failed { session, error } if Some(session) == own_id => {
                 GatewayError::check_key(error)?;
                 tracing::warn!(%session, %error, "cannot read the lease");
+                self.session = None;
                 let open_time = now + READ_INTERVAL;
                 self.step = Step::Closed { open_time };
             }
             LinkEvent::Completed {
                 session, answer, ..
-            } if session == self.session => {
+            } if Some(session) == own_id => {
                 let step = std::mem::replace(&mut self.step, Step::Idle { read_time: now });
                 let answer = answer.decode_answer();
                 match (step, answer.result) {

@@ -37,7 +37,7 @@ use rand::{Rng, SeedableRng};
 use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
-    CONTROL_SESSION, create_acquisition, create_term_marker, draw_candidate_session,
+    CONTROL_SESSION, CandidateSession, create_acquisition, create_term_marker,
     is_lease_of_new_state, is_marker_of_later_term, is_own_lease, is_retired_lease,
     is_unused_lease,
 };
@@ -255,7 +255,12 @@ impl<L: ClusterLink> Application for Trading<L> {
         let events = self.link.poll_events(timeout, reads_events)?;
         let now = self.link.get_time();
         for event in &events {
-            self.access_monitor.record_event(event, now);
+            match &self.role {
+                Role::Candidate(election) if election.find_next_session(event).is_some() => {
+                    self.access_monitor.record_answer(now)
+                }
+                _ => self.access_monitor.record_event(event, now),
+            }
         }
         self.access_monitor
             .record_poll(reads_events, self.link.get_reply_cursor(), now);

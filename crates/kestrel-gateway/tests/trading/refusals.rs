@@ -7,6 +7,7 @@ use kestrel_gateway::GatewayState;
 use kestrel_protocol::quota::ReachedLimit;
 
 use crate::cluster::Pace;
+use crate::failover::NEW_CLIENT;
 use crate::recovery::{BUY, lose_directory, restart_gateway, start_with_orders};
 use crate::world::{ALPHA, CLIENT, World, get_session_id};
 
@@ -181,19 +182,36 @@ fn refused_gateway_without_its_state_sends_a_logout_only_to_a_trader_that_resets
 }
 
 #[test]
-#[should_panic(expected = "known issue: the quota refuses the restarted gateway")]
-fn known_issue_gateway_restarts_slowly_at_a_full_sessions_quota() {
-    let mut world = World::start();
+fn gateway_restarts_at_a_full_sessions_quota_and_refuses_no_logon() {
+    let mut world = start_with_orders();
     world.get_cluster().refuse_new_reserved_sessions(CLIENT);
     // A single start can draw the open session by chance.
-    for _ in 0..5 {
+    for index in 0..5 {
         restart_gateway(&mut world);
-        world.run_for(Duration::from_secs(5));
-        assert!(
-            world.hosts[0].get_state() != Some(GatewayState::Refused),
-            "known issue: the quota refuses the restarted gateway"
-        );
+        world.connect(ALPHA, 0, false);
+        world.run_for(Duration::from_secs(3));
+        world.send_message(&format!("D 11={index}|{BUY}|38=1"));
+        world.expect_message("150=0");
     }
+}
+
+#[test]
+fn key_is_replaced_at_a_full_sessions_quota() {
+    let mut world = start_with_orders();
+    world.stop_gateway(0);
+    world.get_cluster().refuse_new_reserved_sessions(CLIENT);
+    world.hosts[0].config.client = NEW_CLIENT;
+    world.start_gateway(0).unwrap();
+    assert_eq!(world.get_cluster().get_order_count(), 0);
+}
+
+#[test]
+fn gateway_without_an_open_session_is_refused_at_a_full_sessions_quota() {
+    let mut world = World::new(0);
+    world.get_cluster().refuse_new_reserved_sessions(CLIENT);
+    world.start_gateway(0).unwrap();
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(world.hosts[0].get_state(), Some(GatewayState::Refused));
 }
 
 #[test]
