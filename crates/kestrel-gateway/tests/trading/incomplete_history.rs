@@ -345,3 +345,56 @@ fn moved_state_does_not_call_a_request_unexecuted_that_its_rebuild_has_omitted()
     world.log_on(ALPHA, true);
     world.expect_message("35=j|379=X|380=0");
 }
+
+/// Returns a world in which order X has filled, the key has been replaced, and the new key's directory has been lost.
+fn lose_directory_after_key_change(is_revoked: bool) -> World {
+    let mut world = World::start();
+    world.enter_other_order(Side::Sell, 100, 10);
+    fill_order(&mut world, "X", 1);
+    world.run_for(CONFIRMATION_DURATION);
+    world.stop_gateway(0);
+    world.hosts[0].config.client = NEW_CLIENT;
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    fill_order(&mut world, "Y", 1);
+    world.run_for(CONFIRMATION_DURATION);
+    if is_revoked {
+        world.get_cluster().revoke_client(CLIENT);
+    }
+    lose_directory(&mut world);
+    world.log_on(ALPHA, true);
+    world.expect_silence();
+    world
+}
+
+#[test]
+fn takeover_by_a_successor_keeps_the_cl_ord_ids_of_the_replaced_key_for_that_day() {
+    let mut world = lose_directory_after_key_change(true);
+    for _ in 0..2 {
+        for name in ["X", "Y"] {
+            world.send_message(&format!("D 11={name}|{BUY}|38=1"));
+            world.expect_message("150=8|103=6|39=2");
+        }
+        world.run_for(CONFIRMATION_DURATION);
+        lose_directory(&mut world);
+        world.log_on(ALPHA, true);
+        world.expect_silence();
+    }
+
+    world.set_wall_time(NEXT_DAY);
+    world.log_on(ALPHA, true);
+    world.enter_other_order(Side::Sell, 1, 10);
+    fill_order(&mut world, "X", 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the ClOrdID executes again")]
+fn known_issue_takeover_before_the_revocation_forgets_the_cl_ord_ids_of_the_replaced_key() {
+    let mut world = lose_directory_after_key_change(false);
+    world.send_message(&format!("D 11=X|{BUY}|38=1"));
+    let report = world.expect_message("11=X");
+    assert!(
+        report.get_value(150) != Some("0"),
+        "known issue: the ClOrdID executes again"
+    );
+}

@@ -11,6 +11,7 @@ use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
+use super::predecessor::find_replay_start;
 use super::{Leader, RENEWAL_INTERVAL};
 use crate::encoded::Answer;
 use crate::encoded::decode_event;
@@ -87,7 +88,7 @@ impl Leader {
                 client,
                 lacks_label_key,
             } => {
-                tracing::error!(%client, lacks_label_key, "cannot rebuild the unconfirmed reports of the replaced key; that needs `kestrel firm revoke --successor` and its label key");
+                tracing::error!(%client, lacks_label_key, "cannot rebuild the ClOrdIDs and unconfirmed reports of the replaced key; that needs `kestrel firm revoke --successor` and its label key");
                 self.predecessor_replay = None;
             }
             LinkEvent::Events { .. } | LinkEvent::Gap { .. } if !self.stream.accepts_events() => {}
@@ -345,12 +346,12 @@ impl Leader {
             }
             session.counters.predecessor = session.counters.predecessor.or(note.predecessor);
             if let Some(client) = note.predecessor
-                && note.has_irreplaceable_messages
                 && !is_moved
                 && !session.counters.is_drop_copy
+                && let Some(start) = find_replay_start(&note, session)
             {
                 self.stream.request_check();
-                self.request_predecessor_replay(client, id, note.cursor);
+                self.request_predecessor_replay(client, id, start);
             }
             self.stream.request_rebuild(note.cursor);
         }

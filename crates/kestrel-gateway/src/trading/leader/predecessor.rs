@@ -1,6 +1,6 @@
-//! Rebuilds the unconfirmed reports of the key from which the sessions have moved. It precedes the key's own stream.
+//! Rebuilds the ClOrdIDs and unconfirmed reports of the key from which the sessions have moved. It precedes the key's own stream.
 //!
-//! Only the successor of a revoked key can read its events. The trader gets a News message in any case.
+//! Only the successor of a revoked key can read its events. A trader with unconfirmed reports gets a News message in any case.
 
 use std::collections::BTreeSet;
 
@@ -8,6 +8,8 @@ use kestrel_client::{ClientId, Cursor, SessionId};
 
 use super::Leader;
 use crate::link::ClusterLink;
+use crate::store::SessionStore;
+use crate::trading::note::SessionNote;
 use crate::trading::updates::get_event_session;
 use crate::{EncodedEvents, Store};
 
@@ -25,6 +27,18 @@ impl PredecessorReplay {
             self.end = Some(link.get_reply_cursor());
             link.subscribe_to_predecessor(self.client, self.start);
         }
+    }
+}
+
+/// Returns the first event of the predecessor that a session without state needs, if it needs any.
+pub(super) fn find_replay_start(note: &SessionNote, session: &SessionStore) -> Option<Cursor> {
+    let counters = &session.counters;
+    // The venue's opening frees the ClOrdIDs of finished orders, and a move leaves no other.
+    let has_opened_since_move = (counters.key_change_time.zip(counters.venue_opening))
+        .is_some_and(|(change_time, (_, opening_time))| change_time < opening_time);
+    match has_opened_since_move {
+        true => note.has_irreplaceable_messages.then_some(note.cursor),
+        false => Some(Cursor::GENESIS),
     }
 }
 
