@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use tokio::sync::Notify;
 
-use crate::Session;
 use crate::labels::{DeferredOperation, DeferredRequest};
 use crate::results::Results;
+use crate::{RequestNumber, Session};
 
 /// Until it is dropped, the requests that its session accepts get their numbers and are not sent. Dropping it locks the
 /// session's results.
 pub(crate) struct Barrier {
     session: Session,
+    /// The first request that it defers. Its holder must not wait for that request or a later one.
+    pub first_number: RequestNumber,
     /// Its address identifies the entry in `Results::deferred`.
     signal: Arc<Notify>,
 }
@@ -20,9 +22,10 @@ impl Barrier {
     pub fn new(session: &Session) -> Self {
         let signal = Arc::new(Notify::new());
         let mut results = session.shared.lock_results();
+        let first_number = results.get_next_number();
         if results.ending.is_none() {
             let entry = DeferredRequest {
-                number: results.get_next_number(),
+                number: first_number,
                 operation: DeferredOperation::Barrier(signal.clone()),
                 options: Default::default(),
             };
@@ -33,6 +36,7 @@ impl Barrier {
         }
         Self {
             session: session.clone(),
+            first_number,
             signal,
         }
     }

@@ -319,10 +319,9 @@ impl Renewer {
             .filter(|_| cancels_orders)
             .map(Barrier::new);
         let earlier_requests = session.and_then(|session| {
-            let end = if cancels_orders {
-                session.expire_waiting_orders()
-            } else {
-                session.get_next_number()
+            let end = match &barrier {
+                Some(barrier) => session.expire_waiting_orders(barrier.first_number),
+                None => session.get_next_number(),
             };
             let is_waiting = session.shared.lock_results().has_unfinished_requests(end);
             is_waiting.then_some((session, end))

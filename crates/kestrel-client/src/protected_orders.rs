@@ -68,8 +68,8 @@ impl Session {
     }
 
     /// Lets the orders expire that wait for the application to make room in the window. Returns the end of the other
-    /// requests.
-    pub(crate) fn expire_waiting_orders(&self) -> RequestNumber {
+    /// requests, at most `end_max`.
+    pub(crate) fn expire_waiting_orders(&self, end_max: RequestNumber) -> RequestNumber {
         let limits = self.client.get_cluster().get_latest_membership().limits;
         let mut results = self.shared.lock_results();
         let end = results.get_window_end(limits.session_window, self.shared.acknowledgement);
@@ -82,6 +82,6 @@ impl Session {
                 _ => deferred.options.expiry = Some(Timestamp(0)),
             }
         }
-        end.min(results.get_next_number())
+        end.min(end_max)
     }
 }

@@ -433,6 +433,36 @@ async fn canceling_ending_refuses_orders_from_before_the_arming_and_keeps_a_late
 }
 
 #[tokio::test]
+async fn canceling_ending_blocks_no_order_that_another_thread_submits_meanwhile() {
+    const ROUND_COUNT: u64 = 60;
+    const ORDERS_PER_ROUND: u64 = 200;
+    let fixture = Fixture::start(|_| {});
+    let client = connect_with_backlog(&fixture, 10_000);
+    let session = client
+        .open_session(SessionId(7), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+
+    for round in 0..ROUND_COUNT {
+        let lease = arm_lease(&client, &session).await;
+        let first_number = session.get_next_number();
+        let (ending, requests) = std::thread::scope(|scope| {
+            let submitter = scope.spawn(|| {
+                let ids = round * ORDERS_PER_ROUND..(round + 1) * ORDERS_PER_ROUND;
+                Vec::from_iter(ids.map(|id| session.submit(&create_order(id)).unwrap()))
+            });
+            while session.get_next_number() == first_number && !submitter.is_finished() {}
+            (lease.end(true), submitter.join().unwrap())
+        });
+
+        assert_eq!(ending.await, Ok(()));
+        for mut request in requests {
+            request.wait(TIMEOUT).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
 async fn arming_protects_the_orders_that_wait_for_the_window() {
     let fixture = Fixture::start(|_| {});
     let client = connect_with_backlog(&fixture, 10_000);
