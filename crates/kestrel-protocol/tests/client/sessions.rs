@@ -496,3 +496,37 @@ fn copies_take_little_of_a_slow_uplink() {
         "{sent_bytes} bytes for {primary_bytes}"
     );
 }
+
+/// The backups forward what they get, so a small envelope overtakes the queue of the primary's connection.
+#[test]
+#[should_panic(expected = "known issue: a slow uplink carries the same requests repeatedly")]
+fn known_issue_probes_that_overtake_a_slow_uplink_start_a_retry_storm() {
+    const BYTES_PER_SECOND: u32 = 25_000;
+    let mut harness = Harness::start();
+    let mut queue = std::collections::VecDeque::new();
+    let (mut idle_time, mut primary_bytes) = (harness.now, 0);
+    harness.submit(4000);
+
+    for _ in 0..3000 {
+        harness.advance(10 * MILLISECOND);
+        for (recipients, envelope) in std::mem::take(&mut harness.output.submissions) {
+            if recipients.contains(kestrel_protocol::ids::ReplicaId(1)) {
+                idle_time = idle_time.max(harness.now)
+                    + 1000 * MILLISECOND * envelope.get_size() as u32 / BYTES_PER_SECOND;
+                primary_bytes += envelope.get_size();
+                queue.push_back((idle_time, envelope.clone()));
+            }
+            if recipients.get_count() > 1 {
+                harness.complete(vec![envelope]);
+            }
+        }
+        while let Some((_, envelope)) = queue.pop_front_if(|(time, _)| *time <= harness.now) {
+            harness.complete(vec![envelope]);
+        }
+    }
+
+    assert!(
+        primary_bytes < 300_000,
+        "known issue: a slow uplink carries the same requests repeatedly: {primary_bytes} bytes for 4,000"
+    );
+}
