@@ -12,7 +12,7 @@ up to 4 s only with its own clock.
 so one vote of a correct replica implies a right clock. A primary without that quorum proposes a clock check instead.
 
 **Tests.** `clocks_that_are_seconds_ahead_need_a_quorum_to_move_batch_time`, `three_wrong_clocks_do_not_choose_the_first_timestamp`,
-and mutant 11f. Mutants 11c to 11e also switch this rule off, because it would hide them.
+and mutant 11f. This rule would hide mutants 11c to 11e, so their tests also run with heartbeats that show the wrong time.
 
 **Cost.** No message and no round. A replica that has never had heartbeats of `2f` peers votes only for certified batches.
 

@@ -168,6 +168,7 @@ fn unread_copies_are_bounded_and_expired_events_are_announced() {
 fn unseen_order_without_a_tag_is_copied_with_its_terms_and_its_average_price() {
     let mut world = World::start();
     world.enter_other_order(Side::Buy, 2, 12);
+    let order_id = world.get_cluster().get_history_length();
     enter_untagged_order(&mut world, 1, 5);
     start_drop_copy(&mut world);
 
@@ -180,5 +181,8 @@ fn unseen_order_without_a_tag_is_copied_with_its_terms_and_its_average_price() {
     }));
     let owner = (ClientId(2), SessionId(7));
     (world.get_cluster()).execute_operation(owner, Authority::Client, &replace);
-    world.expect_message_of(BETA, "150=5|11=2|41=1|38=9|14=2|151=7|59=1|6=12.0000");
+    world.expect_message_of(
+        BETA,
+        &format!("150=5|11=2|41=1|37={order_id}|38=9|14=2|151=7|59=1|6=12.0000"),
+    );
 }

@@ -4,11 +4,12 @@ use kestrel_book::{
     ClientOrderId, NewOrder, Operation, OperationResult, Price, Quantity, Side, TimeInForce,
 };
 use kestrel_lab::simulator::check::history::FinalOutcome;
-use kestrel_lab::simulator::{Configuration, Endpoint, MessageKind, World};
+use kestrel_lab::simulator::{Configuration, Endpoint, MessageKind, Payload, Verdict, World};
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::status::ReplicaState;
 
 use crate::support::*;
@@ -56,6 +57,21 @@ fn step_clocks(world: &mut World, nodes: &[usize], offset_us: i64, duration_ms: 
     for &node in nodes {
         world.set_clock_offset(node, 0);
     }
+}
+
+/// Makes every heartbeat show a clock that is wrong by `offset_us`, until the interceptor is replaced. Only the clock
+/// checks can then refuse that time.
+fn offset_heartbeat_clocks(world: &mut World, offset_us: i64) {
+    let true_time = world.get_wall_time();
+    world.set_interceptor(move |packet| {
+        if let Payload::Peer(PeerMessage::Heartbeat(heartbeat)) = &mut packet.payload
+            && heartbeat.wall_time.0.abs_diff(true_time.0) < offset_us.unsigned_abs() / 2
+        {
+            heartbeat.wall_time.0 = heartbeat.wall_time.0.saturating_add_signed(offset_us);
+        }
+        Verdict::Deliver
+    });
+    world.run_for(to_duration(25)).unwrap();
 }
 
 /// Asserts that the day order rests, and that no request has executed at a wrong time.
@@ -127,25 +143,30 @@ fn batch_time_follows_a_quorum_of_clocks_without_a_view_change() {
 
 #[test]
 fn backup_with_a_wrong_clock_votes_for_a_clock_check_but_not_for_its_step() {
-    let mut world = start_with_day_order(0);
-    let backup = get_backup(&world, 1);
-    world.mark_faulty(world.get_primary());
-    world.set_clock_offset(backup, DAY_US);
-    let wrong_time = Timestamp(world.get_wall_time().0 + DAY_US as u64);
+    for has_wrong_heartbeats in [false, true] {
+        let mut world = start_with_day_order(0);
+        let backup = get_backup(&world, 1);
+        world.mark_faulty(world.get_primary());
+        if has_wrong_heartbeats {
+            offset_heartbeat_clocks(&mut world, DAY_US);
+        }
+        world.set_clock_offset(backup, DAY_US);
+        let wrong_time = Timestamp(world.get_wall_time().0 + DAY_US as u64);
 
-    let timestamp = world.replay_history()[0].timestamp;
-    let mut clock_check = create_next_batch(&world, timestamp);
-    clock_check.kind = BatchKind::ClockCheck {
-        time: wrong_time,
-        is_second: false,
-    };
-    let mut step = create_next_batch(&world, wrong_time);
-    let check_point = inject_proposal(&mut world, &[backup], clock_check);
-    step.parent = check_point;
-    inject_proposal(&mut world, &[backup], step);
+        let timestamp = world.replay_history()[0].timestamp;
+        let mut clock_check = create_next_batch(&world, timestamp);
+        clock_check.kind = BatchKind::ClockCheck {
+            time: wrong_time,
+            is_second: false,
+        };
+        let mut step = create_next_batch(&world, wrong_time);
+        let check_point = inject_proposal(&mut world, &[backup], clock_check);
+        step.parent = check_point;
+        inject_proposal(&mut world, &[backup], step);
 
-    world.run_for(to_duration(20)).unwrap();
-    assert_eq!(world.get_synced_state(backup).tip, check_point);
+        world.run_for(to_duration(20)).unwrap();
+        assert_eq!(world.get_synced_state(backup).tip, check_point);
+    }
 }
 
 #[test]
@@ -183,14 +204,20 @@ fn successive_groups_of_wrong_clocks_do_not_move_batch_time() {
         &[&[0, 1, 2], &[0, 3, 4], &[0, 5, 6]],
         &[&[0, 1, 2], &[0, 3, 4], &[0, 1, 2], &[0, 3, 4]],
     ];
-    for duration_ms in [100, 3, 20, 50, 150, 600] {
-        for schedule in schedules {
-            let mut world = start_with_day_order(duration_ms);
-            let groups = Vec::from_iter(schedule.iter().map(|group| list_nodes(&world, group)));
-            for nodes in &groups {
-                step_clocks(&mut world, nodes, DAY_US, duration_ms);
+    for has_wrong_heartbeats in [false, true] {
+        for duration_ms in [100, 3, 20, 50, 150, 600] {
+            for schedule in schedules {
+                let mut world = start_with_day_order(duration_ms);
+                let groups = Vec::from_iter(schedule.iter().map(|group| list_nodes(&world, group)));
+                if has_wrong_heartbeats {
+                    offset_heartbeat_clocks(&mut world, DAY_US);
+                }
+                for nodes in &groups {
+                    step_clocks(&mut world, nodes, DAY_US, duration_ms);
+                }
+                world.set_interceptor(|_| Verdict::Deliver);
+                assert_step_had_no_effect(&mut world, &format!("{groups:?} for {duration_ms} ms"));
             }
-            assert_step_had_no_effect(&mut world, &format!("{groups:?} for {duration_ms} ms"));
         }
     }
 }
@@ -198,20 +225,29 @@ fn successive_groups_of_wrong_clocks_do_not_move_batch_time() {
 /// Backups 3 and 4 are paused while the first group is wrong, so they first read the clock check with wrong clocks.
 #[test]
 fn delayed_group_of_wrong_clocks_does_not_move_batch_time() {
-    for offset_us in [DAY_US, -DAY_US] {
-        for seed in 0..8 {
-            let mut world = start_with_day_order(seed);
-            let groups = [[0, 1, 2], [0, 3, 4]].map(|group| list_nodes(&world, &group));
-            for &node in &groups[1][1..] {
-                world.pause_node(node);
+    for has_wrong_heartbeats in [false, true] {
+        for offset_us in [DAY_US, -DAY_US] {
+            for seed in 0..8 {
+                let mut world = start_with_day_order(seed);
+                let groups = [[0, 1, 2], [0, 3, 4]].map(|group| list_nodes(&world, &group));
+                if has_wrong_heartbeats {
+                    offset_heartbeat_clocks(&mut world, offset_us);
+                }
+                for &node in &groups[1][1..] {
+                    world.pause_node(node);
+                }
+                step_clocks(&mut world, &groups[0], offset_us, 20);
+                for &node in &groups[1][1..] {
+                    world.set_clock_offset(node, offset_us);
+                    world.resume_node(node).unwrap();
+                }
+                step_clocks(&mut world, &groups[1], offset_us, 100);
+                world.set_interceptor(|_| Verdict::Deliver);
+                assert_step_had_no_effect(
+                    &mut world,
+                    &format!("offset {offset_us} us, seed {seed}"),
+                );
             }
-            step_clocks(&mut world, &groups[0], offset_us, 20);
-            for &node in &groups[1][1..] {
-                world.set_clock_offset(node, offset_us);
-                world.resume_node(node).unwrap();
-            }
-            step_clocks(&mut world, &groups[1], offset_us, 100);
-            assert_step_had_no_effect(&mut world, &format!("offset {offset_us} us, seed {seed}"));
         }
     }
 }

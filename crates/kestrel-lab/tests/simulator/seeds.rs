@@ -3,15 +3,16 @@
 use clap::ValueEnum;
 use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::command::choose_replica_count;
-use kestrel_lab::simulator::{ClientMisbehaviour, Counter, Coverage, Fault, RunReport, run_seed};
+use kestrel_lab::simulator::{
+    ClientMisbehaviour, Configuration, Counter, Coverage, Fault, RunReport, World, run_seed,
+};
 use kestrel_node::effect::Suspicion;
 use kestrel_node::node::RejectionKind;
 use kestrel_protocol::status::Impairment;
 
+use crate::support::{run_load, to_duration};
+
 const SEED_COUNT: u64 = 400;
-/// The rarest path takes about 260 seeds, and any change of a message reshuffles them. Further groups of
-/// `SEED_COUNT` seeds therefore run until every path has been reached.
-const SEED_GROUP_COUNT_MAX: u64 = 8;
 const THREAD_COUNT: u64 = 4;
 
 fn run_passing_seed(seed: u64) -> RunReport {
@@ -91,30 +92,40 @@ fn list_expected_counters() -> Vec<Counter> {
     counters
 }
 
-fn run_seed_group(group: u64) -> impl Iterator<Item = RunReport> {
-    let run_share = move |offset| {
-        let seeds = group * SEED_COUNT + offset..(group + 1) * SEED_COUNT;
-        Vec::from_iter(seeds.step_by(THREAD_COUNT as usize).map(run_passing_seed))
-    };
-    let handles = Vec::from_iter(
-        (0..THREAD_COUNT).map(|offset| std::thread::spawn(move || run_share(offset))),
-    );
-    handles
-        .into_iter()
-        .flat_map(|handle| handle.join().unwrap())
+/// Returns the world after a run whose primary delays one client. Only about one random seed in 260 reaches
+/// `Suspicion::Delay`.
+fn run_selective_delay() -> World {
+    let mut world = World::start(Configuration::new(7)).unwrap();
+    run_load(&mut world, to_duration(100)).unwrap();
+    world.make_node_lie(world.get_primary(), &[Misbehaviour::SelectiveDelay]);
+    run_load(&mut world, to_duration(1000)).unwrap();
+    world.heal_and_check().unwrap();
+    world
 }
 
 #[test]
 fn fixed_seeds_pass_and_reach_every_rare_path() {
-    let mut unreached = list_expected_counters();
-    for group in 0..SEED_GROUP_COUNT_MAX {
-        for report in run_seed_group(group) {
-            unreached.retain(|counter| report.coverage.get_count(*counter) == 0);
-        }
-        if unreached.is_empty() {
-            break;
-        }
+    let run_share = |first| {
+        Vec::from_iter(
+            (first..SEED_COUNT)
+                .step_by(THREAD_COUNT as usize)
+                .map(run_passing_seed),
+        )
+    };
+    let handles =
+        Vec::from_iter((0..THREAD_COUNT).map(|first| std::thread::spawn(move || run_share(first))));
+    let mut coverage = Coverage::default();
+    for report in handles
+        .into_iter()
+        .flat_map(|handle| handle.join().unwrap())
+    {
+        coverage.add_run(&report.coverage);
     }
+    let delay = Counter::Suspected(Suspicion::Delay);
+    assert!(run_selective_delay().get_count(delay) > 0);
+    let mut unreached = list_expected_counters();
+    unreached.retain(|counter| *counter != delay);
+    unreached.retain(|counter| coverage.get_count(*counter) == 0);
     assert_eq!(unreached, []);
 }
 

@@ -1,12 +1,13 @@
 //! Seeded mutations of every kind of file. The `data_directory` fuzz target does the same with checksums disabled.
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
+use kestrel_protocol::codec;
 use kestrel_storage::{Disk, OpenMode};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::fixture::{Node, check_final_runs, create_filled_disk, create_store};
+use crate::fixture::{Node, check_final_runs, create_filled_disk, create_run, create_store};
 
 const LAST_SEQUENCE: u64 = 42;
 
@@ -37,6 +38,13 @@ fn mutated_file_never_yields_a_wrong_history() {
     let original = create_filled_disk(LAST_SEQUENCE);
     let (files, mut random) = (original.read_files(), StdRng::seed_from_u64(0));
     let (mut fenced_count, mut unreadable_count) = (0, 0);
+    let last_batch = codec::encode(&create_run(LAST_SEQUENCE, LAST_SEQUENCE).batches[0]);
+    let (last_segment_path, _) = (files.iter())
+        .find(|(path, contents)| {
+            path.ends_with(".wal") && memchr::memmem::find(contents, &last_batch).is_some()
+        })
+        .unwrap();
+    // A mutation of a parity stripe is harmless, so only about one in ten fences.
     for _ in 0..6000 {
         let (path, mut contents) = files.choose(&mut random).unwrap().clone();
         mutate_contents(
@@ -57,7 +65,7 @@ fn mutated_file_never_yields_a_wrong_history() {
         assert!(
             node.is_fenced()
                 || node.get_voted_sequence() == LAST_SEQUENCE
-                || path.ends_with(".wal"),
+                || path == *last_segment_path,
             "{path}"
         );
         assert_eq!(
@@ -66,7 +74,7 @@ fn mutated_file_never_yields_a_wrong_history() {
         );
     }
     assert!(
-        fenced_count > 500 && unreadable_count > 500,
+        fenced_count > 500 && unreadable_count > 1000,
         "{fenced_count} fenced, {unreadable_count} unreadable"
     );
 }

@@ -23,7 +23,7 @@ use super::venue::Venue;
 use crate::fixture::{
     BATCH_COUNT, CLUSTER, Node, Promises, Recorder, check_final_runs, copy_disk, create_cluster,
     create_filled_disk, create_forked_run, create_options, create_run, create_store, get_point,
-    sign_quorum,
+    list_paths, sign_quorum,
 };
 
 const REHEARSAL_TIME: Timestamp = Timestamp(100_000_000);
@@ -333,6 +333,25 @@ fn archive_blocks_that_do_not_decompress_are_restored_from_their_parity() {
         });
         assert_eq!((report.tip, report.losses), (get_point(12), Vec::new()));
     }
+}
+
+#[test]
+fn backups_whose_first_archive_block_does_not_decompress_are_recovered() {
+    let create_backup = |damage_offset: usize| {
+        let disk = create_filled_disk(6);
+        for path in list_paths(&disk, ".wal") {
+            disk.remove_file(&path).unwrap();
+        }
+        let (path, contents) = disk.read_files().remove(0);
+        let frame_offset = memchr::memmem::find(&contents, &0xFD2F_B528_u32.to_le_bytes()).unwrap();
+        disk.flip_bit(&path, 8 * (frame_offset + damage_offset))
+            .unwrap();
+        Arc::new(disk) as Arc<dyn Disk>
+    };
+    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
+    write_salvage_file(&directory, 0, &disk, &[0, 1, 2].map(create_backup), NOW);
+    let report = plan_recovery(&create_store(&disk, 2), &directory, None).report;
+    assert_eq!(report.tip, get_point(6));
 }
 
 #[test]
