@@ -129,6 +129,31 @@ fn lost_first_file_does_not_hide_the_batches_up_to_the_base_of_the_peers() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the batches before an empty base are not fetched")]
+fn known_issue_batches_before_an_empty_base_are_not_fetched_from_a_restored_peer() {
+    let disk = create_filled_disk(LAST_SEQUENCE);
+    disk.remove_file(&list_paths(&disk, ".runs")[0]).unwrap();
+    let mut node = Node::open(create_store(&disk, 2)).unwrap();
+    fetch_from_source(&mut node, &mut create_pruned_source().0);
+
+    let (_, mut restored_source) = create_source();
+    let deadline = node.now + 3 * create_options(0).backfill_retry_interval;
+    while node.now < deadline {
+        node.poll().unwrap();
+        if let Some((peer, request)) = node.sent.pop() {
+            let answer = request_answer(&mut restored_source, request);
+            deliver_message(&mut node, peer, answer);
+        }
+    }
+    node.opened.background.flush().unwrap();
+    assert_eq!(
+        node.store.inspect().unwrap().archived_ranges[0].first,
+        Sequence(1),
+        "known issue: the batches before an empty base are not fetched"
+    );
+}
+
+#[test]
 fn backfill_ends_although_every_answer_outlasts_the_first_timeout() {
     let (_, mut source) = create_source();
     let mut node = create_rebuilt_node(&SimulatedDisk::new(1), &mut source);
