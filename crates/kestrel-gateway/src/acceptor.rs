@@ -395,7 +395,10 @@ impl Acceptor {
                 // A state without MsgSeqNums may be a standby's. An engine that keeps its numbers may count the Logout
                 // as the active gateway's next message, and then never asks for that report.
                 let has_numbers = store.find_session(session.config.id).is_some_and(|stored| {
-                    stored.counters.last_outgoing > 0 || stored.counters.reserved_outgoing > 0
+                    // An unused session has numbered only such Logouts, which belong to no sequence of the trader.
+                    let counters = &stored.counters;
+                    counters.last_outgoing > 0 && !counters.is_unused()
+                        || counters.reserved_outgoing > 0
                 });
                 let is_reset =
                     message.and_then(|logon| logon.get_number(tag::MSG_SEQ_NUM)) == Some(1);

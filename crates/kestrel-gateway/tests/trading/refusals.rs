@@ -235,3 +235,19 @@ fn refused_gateway_with_an_older_directory_reuses_no_number() {
         used_number = logout_number;
     }
 }
+
+#[test]
+fn logout_after_a_reset_gives_a_refused_gateway_no_sequence_to_continue() {
+    let mut world = start_with_orders();
+    world.get_cluster().suspended_clients.insert(CLIENT);
+    lose_directory(&mut world);
+    assert!(!world.try_log_on(ALPHA, 0, true));
+    assert!(world.traders[ALPHA].logout_text.take().is_some());
+
+    for _ in 0..2 {
+        assert!(!world.try_log_on(ALPHA, 0, false));
+        assert!(!world.traders[ALPHA].is_connected);
+        assert_eq!(world.traders[ALPHA].logout_text, None);
+        restart_gateway(&mut world);
+    }
+}
