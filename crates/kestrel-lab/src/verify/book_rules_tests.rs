@@ -366,6 +366,7 @@ fn mass_cancel_and_fok_that_counts_can_answer_take_few_units() {
     for (operation, expected_units) in [
         (create_mass_cancel("A", Some(Side::Buy)), 0),
         (create_mass_cancel("B", None), 0),
+        (create_mass_cancel("UNUSED", None), 1024),
         (Operation::New(fok), 24),
     ] {
         venue.execute_batch(&[(FLOODER, &[Command::Book(operation)])]);
