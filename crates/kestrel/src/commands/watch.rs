@@ -109,8 +109,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 status.describe_quorum()
             ))
         }
+        Some(StreamError::Expired { resume, .. } | StreamError::HistoryLost { resume, .. }) => {
+            anyhow::anyhow!("{error}; {}", describe_resume_option(*resume))
+        }
         _ => error,
     })
+}
+
+/// `--after` excludes the event at its cursor, so the option names the cursor that precedes `resume`.
+fn describe_resume_option(resume: Cursor) -> String {
+    let mut previous = resume;
+    previous.index = resume.index.wrapping_sub(1);
+    if resume.index == 0 {
+        previous.sequence.0 = resume.sequence.0.saturating_sub(1);
+    }
+    format!("to begin with the event there, use `--after {previous}`")
 }
 
 /// An event without a symbol concerns all of them. The internal events serve a gateway or the sender of tagged operations.

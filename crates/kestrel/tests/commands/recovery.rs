@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
+use kestrel_client::Cursor;
 use serde_json::Value;
 
 use crate::audit::trade_past_checkpoint;
@@ -333,6 +334,22 @@ fn data_directory_in_memory_is_refused_except_for_development() {
     }
 }
 
+/// `--after` begins at the `next()` of its cursor, which must be where the new history begins.
+fn assert_after_option_reaches_resume_cursor(error: &str) {
+    let parse_cursor = |prefix: &str| -> Cursor {
+        let (_, text) = error.split_once(prefix).expect(error);
+        text.split([';', '`', '\n'])
+            .next()
+            .unwrap()
+            .parse()
+            .unwrap()
+    };
+    assert_eq!(
+        parse_cursor("--after ").next().to_string(),
+        parse_cursor("begins at ").to_string()
+    );
+}
+
 #[test]
 fn cursor_of_a_lost_history_is_refused_and_the_others_resume() {
     let watch_fill = |fixture: &Fixture, cursor: &str| {
@@ -375,6 +392,9 @@ fn cursor_of_a_lost_history_is_refused_and_the_others_resume() {
                 .read_file(&format!("watch-{quantity}.log"))
                 .contains("has given up the history")
         });
+        let read_error = || fixture.read_file(&format!("watch-{quantity}.log"));
+        wait_until("the error is complete", || read_error().ends_with('\n'));
+        assert_after_option_reaches_resume_cursor(&read_error());
         let (first_quantity, new_cursor) = watch_fill(&fixture, &kept_cursor);
         assert_eq!(
             [first_quantity, watch_fill(&fixture, &new_cursor).0],
