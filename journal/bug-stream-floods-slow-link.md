@@ -45,5 +45,5 @@ On seven replicas, a Python client held a lease and read 60,000 trades through a
 **Tests.** `pages_in_transit_delay_a_reply_by_less_than_a_lease_on_a_slow_link`, `small_window_gets_one_segment`,
 `distant_or_rarely_polled_stream_reaches_the_largest_window`.
 
-**Cost.** `Subscribe` has one more field. A burst on a quiet stream takes up to five more round trips, and over a round trip of
+**Cost.** `Subscribe` has one more field. A burst on a quiet stream takes five or more further round trips, and over a round trip of
 a second or more the window does not grow. A link whose bandwidth drops by a factor of n under load delays replies once by n seconds.

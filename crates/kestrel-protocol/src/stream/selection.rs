@@ -270,6 +270,12 @@ impl Selection {
         event_indexes.retain(|index| sources[*index].get_detail() == Some(Detail::Events));
         event_indexes.truncate(indexes.len() - self.fault_limit);
 
+        // Otherwise each hedge would return a distant stream to the smallest window.
+        let recent_bytes = sources
+            .iter()
+            .map(|source| source.window.get_recent_bytes());
+        let inherited_bytes = recent_bytes.max().unwrap_or(0);
+
         for (index, source) in sources.iter_mut().enumerate() {
             let detail = if event_indexes.contains(&index) {
                 Detail::Events
@@ -277,6 +283,9 @@ impl Selection {
                 Detail::Digests
             };
             source.set_detail(indexes.contains(&index).then_some(detail));
+            if source.get_detail().is_some() {
+                source.window.raise_recent_bytes(inherited_bytes);
+            }
         }
         true
     }

@@ -60,7 +60,7 @@ pub(super) struct Source {
     /// The segments that end after the subscriber's cursor.
     segments: VecDeque<BufferedSegment>,
     buffered_bytes: usize,
-    window: Window,
+    pub window: Window,
     /// The pages cover the stream without a gap from the subscriber's cursor to here.
     end: Cursor,
     /// The latest progress before the first of `segments`.
@@ -296,7 +296,7 @@ impl Source {
     pub fn get_deadline(&self) -> Duration {
         let Some(request_time) = self
             .request_time
-            .filter(|_| !self.window.is_acknowledgement_due())
+            .filter(|_| !self.window.is_acknowledgement_due(self.is_current))
         else {
             return Duration::ZERO;
         };

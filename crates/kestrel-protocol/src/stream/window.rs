@@ -51,9 +51,19 @@ impl Window {
         }
     }
 
-    /// Consumed pages are acknowledged at a quarter of the window, so that it never empties.
-    pub fn is_acknowledgement_due(&self) -> bool {
-        self.consumed_bytes > self.bytes / 4
+    pub fn get_recent_bytes(&self) -> usize {
+        self.recent_bytes
+    }
+
+    /// Credits the source with `bytes` that the link has recently delivered from a source that it replaces.
+    pub fn raise_recent_bytes(&mut self, bytes: usize) {
+        self.recent_bytes = self.recent_bytes.max(bytes);
+    }
+
+    /// Consumed pages are acknowledged at a quarter of the window, so that it never empties. A source that has caught
+    /// up gets its larger window at once.
+    pub fn is_acknowledgement_due(&self, is_current: bool) -> bool {
+        self.consumed_bytes > self.bytes / 4 || is_current && self.bytes < CURRENT_WINDOW_BYTES_MIN
     }
 
     /// Returns the window for a request that is sent at `now`.

@@ -24,6 +24,8 @@ struct Scenario {
     stream_count: usize,
     /// The application reads its streams at this interval.
     poll_interval: Duration,
+    /// In each second, another replica delays its responses until the end of that second, which causes hedges.
+    has_stalls: bool,
 }
 
 struct Outcome {
@@ -110,7 +112,13 @@ impl Scenario {
                         let duration =
                             Duration::from_secs(payload.len() as u64) / self.bytes_per_second;
                         idle_time = idle_time.max(now) + duration;
-                        link.push_back((idle_time + self.round_trip, index, replica, payload));
+                        let is_stalled =
+                            self.has_stalls && now.as_secs() % 7 == u64::from(replica.0);
+                        let stall_end =
+                            Duration::from_secs((now.as_secs() + 1) * u64::from(is_stalled));
+                        let time = idle_time.max(stall_end) + self.round_trip;
+                        let link_index = link.partition_point(|(other, ..)| *other <= time);
+                        link.insert(link_index, (time, index, replica, payload));
                     }
                 });
             }
@@ -136,6 +144,7 @@ fn pages_in_transit_delay_a_reply_by_less_than_a_lease_on_a_slow_link() {
                 round_trip: Duration::from_millis(20),
                 stream_count,
                 poll_interval,
+                has_stalls: false,
             }
             .run_streams();
             let case = format!("{bytes_per_second} B/s, {stream_count} streams, {poll_interval:?}");
@@ -150,6 +159,29 @@ fn pages_in_transit_delay_a_reply_by_less_than_a_lease_on_a_slow_link() {
     }
 }
 
+/// `journal/bug-stream-window-stays-small-over-long-round-trip.md`.
+#[test]
+#[should_panic(expected = "known issue: the window does not grow")]
+fn known_issue_stream_window_stays_small_over_a_long_round_trip() {
+    let round_trip = Duration::from_secs(2);
+    let outcome = Scenario {
+        bytes_per_second: 100_000_000,
+        round_trip,
+        stream_count: 1,
+        poll_interval: STEP_DURATION,
+        has_stalls: false,
+    }
+    .run_streams();
+    let cycle_count = (RUN_DURATION.as_millis() / (round_trip + STEP_DURATION).as_millis()) as u64;
+    let batch_count_max = cycle_count * (WINDOW_BYTES / BATCH_BYTES) as u64;
+    assert!(outcome.batch_count > 0);
+    assert!(
+        outcome.batch_count > batch_count_max / 2,
+        "known issue: the window does not grow: {} of {batch_count_max} batches",
+        outcome.batch_count
+    );
+}
+
 #[test]
 fn distant_or_rarely_polled_stream_reaches_the_largest_window() {
     for (round_trip_ms, poll_interval_ms) in [(300, 10), (2, 3000)] {
@@ -158,12 +190,34 @@ fn distant_or_rarely_polled_stream_reaches_the_largest_window() {
             round_trip: Duration::from_millis(round_trip_ms),
             stream_count: 1,
             poll_interval: Duration::from_millis(poll_interval_ms),
+            has_stalls: false,
         }
         .run_streams();
         let cycle_count = RUN_DURATION.as_millis() as u64 / (round_trip_ms + poll_interval_ms);
         let batch_count_max = cycle_count * (WINDOW_BYTES / BATCH_BYTES) as u64;
         assert!(
             outcome.batch_count > batch_count_max / 2,
+            "{round_trip_ms} ms: {} of {batch_count_max} batches",
+            outcome.batch_count
+        );
+    }
+}
+
+#[test]
+fn distant_stream_keeps_its_window_across_hedges() {
+    for round_trip_ms in [250, 300, 400, 500] {
+        let outcome = Scenario {
+            bytes_per_second: 100_000_000,
+            round_trip: Duration::from_millis(round_trip_ms),
+            stream_count: 1,
+            poll_interval: STEP_DURATION,
+            has_stalls: true,
+        }
+        .run_streams();
+        let cycle_count = RUN_DURATION.as_millis() as u64 / round_trip_ms;
+        let batch_count_max = cycle_count * (WINDOW_BYTES / BATCH_BYTES) as u64;
+        assert!(
+            outcome.batch_count > batch_count_max / 3,
             "{round_trip_ms} ms: {} of {batch_count_max} batches",
             outcome.batch_count
         );
