@@ -164,10 +164,14 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Get { order_id, session } => print_order(session.client, order_id, session.json),
         Command::Resume(client) => {
             let connection = resume_session(&client)?;
-            if connection.has_unreported_result() {
+            let has_failed =
+                connection.has_unreported_result() && !crate::delivery::has_deferred_text();
+            let session = connection.session.get_id();
+            // Notes that wait for a slow reader are written without the key's lock, and stay unacknowledged.
+            drop(connection);
+            if has_failed || crate::delivery::write_deferred_text().is_err() {
                 bail!("cannot write the notes of earlier requests to standard error");
             }
-            let session = connection.session.get_id();
             print_line!("resumed session {session}; no earlier request of it can still execute")
         }
     }

@@ -416,6 +416,26 @@ fn result_and_note_that_wait_for_a_full_pipe_are_kept() {
 }
 
 #[test]
+fn resume_waits_for_a_slow_reader_of_its_notes() {
+    let fixture = start_cluster_with_notes();
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let mut process = Process(
+        fixture
+            .create_command("order resume")
+            .stderr(writer)
+            .spawn()
+            .unwrap(),
+    );
+    std::io::Read::read_exact(&mut reader, &mut [0]).unwrap();
+    // The read waits for the key's lock, so the notes have filled the pipe.
+    fixture.run("market");
+
+    let notes = std::io::read_to_string(reader).unwrap();
+    assert_contains(&notes, "note: the earlier request 2101 ");
+    assert!(process.0.wait().unwrap().success());
+}
+
+#[test]
 fn max_age_includes_the_wait_for_the_session() {
     let fixture = Fixture::create_cluster(4).start();
     let key_lock = File::open(fixture.get_path("clients/client-0.key")).unwrap();
