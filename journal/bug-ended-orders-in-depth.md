@@ -20,3 +20,6 @@ long backlog takes one more round for each 2,048 ended orders.
 
 **Rejected.** Removing all at once costs several times as much, and holds every cancellation event and undo entry of the step in memory. Exact
 totals only in `GetDepth` would contradict the depth stream. Refusing the depth during a backlog would let one kill switch stop all market data.
+
+**A higher cost.** A model that checked the fix ended 400,000 orders on distinct price levels, on a heavily loaded machine. A rival waited 0.55 s
+and 1.67 s, against 0.08 s before the fix.
