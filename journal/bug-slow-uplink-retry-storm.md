@@ -17,6 +17,10 @@ is copied to the backups, and one with a lost request stays small. Through a pro
 `backlog_of_an_outage_is_sent_within_an_eighth_of_the_window` therefore opens that window first. Until the uplink has shown its rate,
 the backups time the primary on a large envelope only by the sample of one in 64, and by the probes.
 
+**Long round trips.** A model that checked the fix found that the window never grew at a latency of 1.1 s: 9,249 orders completed in 50 s, where
+12,000 had taken 4.7 s. The second now counts from the client's shortest latency, at most 2 s
+(`window_grows_over_a_long_round_trip_but_not_behind_a_queue`). A latency that rises by over 1 s later, as in that check, still passes for a queue, and keeps the window as it is.
+
 **Earlier attempt.** A window that began unlimited let the first burst out with its copies: 4,000 orders took 99 s and 2.5 MB. One that added every
 completion for ever would do the same after a long time of light traffic. Withholding the copies whenever the window is small turned them off for every
 client with little traffic, which a chaos run noticed. The small window alone took 28 s, because each of its slow envelopes
