@@ -377,6 +377,23 @@ fn replay_envelope(fixture: &Fixture, envelope: &Envelope, is_ordered: impl Fn()
     });
 }
 
+/// An [`AcceptingVerifier`] changes the result of an approval with evidence, so no restarted replica may execute one again.
+fn stop_replicas_after_checkpoint(fixture: &mut Fixture) {
+    let status = fixture.read_json("status");
+    let replicas = status["replicas"].as_array().unwrap().iter();
+    let sequence = replicas
+        .filter_map(|replica| replica["executed_sequence"].as_u64())
+        .max();
+    for id in 0..4 {
+        wait_until("a later checkpoint is stable", || {
+            fixture.run("order sell ACME 1 --price 50");
+            fixture.read_json(&format!("data inspect --replica {id}"))["stable_sequence"].as_u64()
+                > sequence
+        });
+    }
+    (0..4).for_each(|id| fixture.stop_replica(id));
+}
+
 #[tokio::test]
 async fn replayed_invalid_envelope_is_no_new_evidence_once_the_original_is_pruned() {
     let fixture = Fixture::create_cluster_with_checkpoints();
@@ -391,7 +408,7 @@ async fn replayed_invalid_envelope_is_no_new_evidence_once_the_original_is_prune
 
     let (sequence, envelope) = list_invalid_envelopes(&fixture, 0).pop().unwrap();
     let stable_sequence = Sequence(trade_past_checkpoint(&fixture, sequence.0));
-    (0..4).for_each(|id| fixture.stop_replica(id));
+    stop_replicas_after_checkpoint(&mut fixture);
     let store = open_store(&fixture, ReplicaId(0));
     let report = store.prune(Sequence(u64::MAX)).unwrap().unwrap();
     assert!(report.base_sequence >= stable_sequence);
@@ -410,7 +427,7 @@ async fn replayed_invalid_envelope_is_no_new_evidence_once_the_original_is_prune
     fixture.expect_failure("firm approve suspend 1 --firm 1", "was reinstated");
     fixture.expect_failure("firm approve suspend 1 --firm 0", "was reinstated");
 
-    (0..4).for_each(|id| fixture.stop_replica(id));
+    stop_replicas_after_checkpoint(&mut fixture);
     order_invalid_signature(&fixture).await;
     let fixture = fixture.start();
     fixture.run("order buy ACME 5 --price 9 --client 2 --receipt later-receipt");
